@@ -1,5 +1,7 @@
 # dav1 to dav5: limits of the guards for rclone and for lock holders
 
+**Later.** The deletion of an upload whose source has changed is open again, as remote3, and uploads keep their true time: see [guard1 to guard7](bug-guard1-rclone-guards-broke-ordinary-use.md).
+
 **Found by** a model comparing the user docs with the promises of the second release. `docs/webdav.md` described each, but the known issues did not.
 
 **dav1.** The deletion of an upload whose source has changed [is fixed](bug-remote10-rclone-discards-copy-of-busy-file.md). If the verification finds another client's write, rclone's retry still overwrites that.

@@ -1,5 +1,7 @@
 # known10: `rclone sync` skipped an edit that kept the size
 
+**Open for an edit in the second of an upload.** Storing an earlier time, of 4fad571, is a [failed attempt](bug-guard1-rclone-guards-broke-ordinary-use.md). The other fixes remain.
+
 **Found by** the project, whose docs listed it; a model then showed all three cases with exit code 0.
 
 **Cause.** rclone compares only sizes without a vendor and with `--checksum`. With the vendor `owncloud` it compares whole seconds, and misses an edit in the second of the copied version.

@@ -1,5 +1,7 @@
 # remote10, remote3 and part of dav1: a copy of a busy file deleted the previous copy
 
+**remote3 is open.** The refused `DELETE` and the verification of a `COPY`, both of 60da8ca, are [failed attempts](bug-guard1-rclone-guards-broke-ordinary-use.md). Only the check of `OC-Checksum` remains, for fewer requests.
+
 **Found by** a model testing WebDAV. remote10 was a regression of the checksums of [known10](bug-known10-rclone-skips-edit.md).
 
 **Symptom.** The destination had no version after `rclone copy` of a changing file: from another WebDAV server (remote10), within the volume (remote3) or from a local disk (dav1).

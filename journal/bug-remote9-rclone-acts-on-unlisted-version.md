@@ -1,5 +1,7 @@
 # remote9, remote8 and remote11: rclone deleted or read a version that it had not listed
 
+**Open.** The fix below, of 60da8ca, is a [failed attempt](bug-guard1-rclone-guards-broke-ordinary-use.md). It was removed, and the tests of these bugs are now expected to fail.
+
 **Found by** a model testing WebDAV.
 
 **Symptom.** `rclone move` out of the volume deleted an append that was acknowledged during the download (remote9). With `X-Omit-Checksums`, `rclone mount` returned a prefix of

@@ -1,5 +1,7 @@
 # share1 and remote6: two versions had one time, so rclone skipped the second
 
+**remote6 is open, as known10.** No `PUT` or `PROPPATCH` is [backdated any more](bug-guard1-rclone-guards-broke-ordinary-use.md). The wait of listings remains.
+
 **Found by** two models testing WebDAV. share1 was a regression of the backdating of [known10](bug-known10-rclone-skips-edit.md) and [api1](bug-api1-rclone-download-skips-version.md).
 
 **Symptom.** A mount wrote a file in second S, and rclone downloaded it. Another rclone then uploaded an edit of equal size from second S+1. No later download copied it.

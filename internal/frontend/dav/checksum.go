@@ -88,7 +88,7 @@ func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason strin
 		return nil
 	}
 	return newStatusError(http.StatusForbidden, "%q %s, so it has no checksum and rclone --checksum would compare only its size; "+
-		"pass --header '%s: 1', and leave out --checksum", name, reason, omitChecksumsHeader)
+		"pass --header '%s: 1' --multi-thread-streams 0, and leave out --checksum", name, reason, omitChecksumsHeader)
 }
 
 // loadChecksums returns the cached checksums of listed, or else those of the file that name has now.

@@ -44,11 +44,7 @@ func (e *exchange) serveGet() error {
 	if condition := e.request.Header.Get("If-Range"); condition != "" && !strings.HasPrefix(condition, `"`) {
 		e.request.Header.Del("Range")
 	}
-	tag := formatTag(getAttributes(info).ID, snapshot.Generation())
-	if err := e.checkRcloneRange(tag); err != nil {
-		return err
-	}
-	e.response.Header().Set("ETag", tag)
+	e.response.Header().Set("ETag", formatTag(getAttributes(info).ID, snapshot.Generation()))
 	e.response.Header().Set("Content-Type", getContentType(e.path))
 	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
 	defer releaseSlot()

@@ -61,8 +61,6 @@ type handler struct {
 	failedUploads   failedUploads
 	// failedLookups has, by getLookupKey, the error of rclone's last lookup of a file that it has not listed since.
 	failedLookups *lru.Cache[string, error]
-	// reportedTags has, by path, the ETag of the version that rclone has last listed or looked up.
-	reportedTags *lru.Cache[string, string]
 	// emptyListings has, by path, when rclone last saw no entry in a directory.
 	emptyListings *lru.Cache[string, time.Time]
 	// unverifiedUploads are rclone's, by path. uploadConnections has the remote addresses from which it has uploaded.
@@ -86,8 +84,6 @@ type exchange struct {
 	copySource     string
 	conditionLists []conditionList // of the If header
 	hasStartedBody bool
-	// isCreated is set by writeMutationStatus.
-	isCreated bool
 	// modifyTime is the one that the request sets, or zero.
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
@@ -129,7 +125,7 @@ func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) ht
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
 		uploadConnections: newCache[struct{}](maxUploadConnections), refusalTimes: newCache[time.Time](maxRcloneRecords),
-		failedLookups: newCache[error](maxRcloneRecords), reportedTags: newCache[string](maxCachedChecksums),
+		failedLookups: newCache[error](maxRcloneRecords),
 	}
 }
 
@@ -211,7 +207,6 @@ func (e *exchange) serveMethod() (err error) {
 
 // writeMutationStatus answers a mutation that has created a resource or replaced one.
 func (e *exchange) writeMutationStatus(isCreated bool) {
-	e.isCreated = isCreated
 	if !e.modifyTime.IsZero() {
 		e.response.Header().Set(modifyTimeHeader, "accepted")
 	}

@@ -3,7 +3,7 @@ package dav
 import (
 	"io"
 	"net/http"
-	"strconv"
+	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -18,17 +18,35 @@ func (s *testServer) sendAsRclone(method, path string, headers ...string) int {
 	return <-s.startRequest(method, path, http.NoBody, append(headers, "User-Agent", rcloneAgent)...)
 }
 
-// These are rclone's requests if its verification finds another client's write.
+// readIfExists returns the contents of path, or "" if it is missing.
+func (s *testServer) readIfExists(path string) string {
+	contents, err := s.volume.ReadFile(s.Context(), path)
+	if !isMissing(err) {
+		require.NoError(s, err)
+	}
+	return string(contents)
+}
+
+// verifyAsRclone ends a transfer as rclone does: it sends a DELETE unless path has the checksum of sourceContents.
+func (s *testServer) verifyAsRclone(path, sourceContents string) (isVerified bool) {
+	if isVerified = strings.Contains(s.describeForRclone(path), formatSHA1(sourceContents)); !isVerified {
+		s.sendAsRclone("DELETE", path)
+	}
+	return isVerified
+}
+
+// Another client writes between rclone's upload and a late verification.
 func TestRcloneRetryKeepsAnotherClientsWrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
 		s.appendOutsideWebDAV("/job", " comment")
 		time.Sleep(verificationTimeout)
-		require.Contains(t, s.describeForRclone("/job"), formatSHA1("TODO comment"))
-		require.Equal(t, http.StatusConflict, s.sendAsRclone("DELETE", "/job"))
-		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-		status := s.sendAsRclone("PUT", "/job")
-		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
+		if !s.verifyAsRclone("/job", "TODO") {
+			s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+			<-s.startRequest("PUT", "/job", strings.NewReader("TODO"), "User-Agent", rcloneAgent)
+		}
+		contents := s.readIfExists("/job")
+		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
 	})
 }
 
@@ -41,13 +59,18 @@ func TestRcloneLookupAfterUploadGetsCurrentVersion(t *testing.T) {
 	})
 }
 
-func TestRcloneUploadKeepsRecentTime(t *testing.T) {
+func TestRcloneGetsTrueTimeOfABusyFile(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		expected := time.Now().Unix()
-		s.requireStatus(http.StatusCreated, "PUT", "/brief", "new", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(expected, 10))
-		info, err := s.volume.Stat(s.Context(), "/brief")
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "dav3", func(t require.TestingT) { require.Equal(t, expected, info.ModTime().Unix()) })
+		sleepUntilFraction(time.Millisecond)
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		response := make(chan string, 1)
+		go func() { response <- s.getTimeForRclone("/") }()
+		time.Sleep(recentTimeLimit)
+		s.appendOutsideWebDAV("/ledger", " 900")
+		listedTime, err := http.ParseTime(<-response)
+		require.NoError(s, err)
+		expected := s.getStoredTime("/ledger")
+		knownbug.ExpectFailure(t, "dav3", func(t require.TestingT) { require.Equal(t, expected, listedTime.Unix()) })
 	})
 }
 
@@ -62,6 +85,12 @@ func TestRcloneSucceedsWhereNothingWouldBeLost(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, <-s.startRequest("PUT", "/brief", iotest.ErrReader(io.ErrUnexpectedEOF), "User-Agent", rcloneAgent))
 		time.Sleep(5 * time.Minute) // That rclone was killed, so it has sent no DELETE.
 		expectSuccess(s.sendAsRclone("DELETE", "/brief"))
+
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		require.True(s, s.verifyAsRclone("/job", "TODO"))
+		s.appendOutsideWebDAV("/job", " comment")
+		s.describeForRclone("/job")
+		expectSuccess(s.sendAsRclone("DELETE", "/job")) // This is rclone deletefile.
 
 		s.requireStatus(http.StatusCreated, "MKCOL", "/links", "")
 		require.NoError(t, s.volume.Symlink(s.Context(), "/", "/links/root"))

@@ -39,7 +39,6 @@ func findTimeParser(name xml.Name) func(string) (time.Time, error) {
 func (e *exchange) parseModifyTime() (err error) {
 	if text := e.request.Header.Get(modifyTimeHeader); text != "" {
 		e.modifyTime, err = parseUnixTime(text)
-		e.modifyTime = e.backdateRecentTime(e.modifyTime)
 	}
 	return err
 }

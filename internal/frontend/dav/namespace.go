@@ -50,7 +50,7 @@ func (e *exchange) serveDelete() error {
 	}
 	defer end()
 	// By now, a PUT that arrived at the same moment is on record.
-	if err := cmp.Or(e.checkRcloneCleanup(), e.checkRcloneDiscard(), e.checkRcloneDeletionPath()); err != nil {
+	if err := cmp.Or(e.checkRcloneCleanup(), e.checkRcloneDeletionPath()); err != nil {
 		return err
 	}
 	if err := e.checkParentLocks(e.path); err != nil {
@@ -79,9 +79,6 @@ func (e *exchange) removeResource() error {
 			return e.removeEmptyDirectory()
 		}
 		return e.volume.RemoveAll(e.ctx, e.path)
-	}
-	if err == nil && e.isFromRclone() && info.Mode().IsRegular() && e.reportedTags.Contains(e.path) && len(e.observed) == 0 {
-		return e.removeReportedVersion(info)
 	}
 	return e.volume.RemoveIfUnchanged(e.ctx, e.path, e.observed)
 }
@@ -292,7 +289,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	}
 	options := blindfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
 	if !info.IsDir() {
-		return e.copyFile(source, destination, info, options)
+		return e.copyFile(source, destination, options)
 	}
 	if err := e.volume.Mkdir(e.ctx, destination, options.Mode); err != nil {
 		return err
@@ -314,7 +311,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	return err
 }
 
-func (e *exchange) copyFile(source, destination string, info fs.FileInfo, options blindfs.PutOptions) error {
+func (e *exchange) copyFile(source, destination string, options blindfs.PutOptions) error {
 	file, err := e.volume.Open(e.ctx, source)
 	if err != nil {
 		return err
@@ -325,11 +322,7 @@ func (e *exchange) copyFile(source, destination string, info fs.FileInfo, option
 		return err
 	}
 	defer snapshot.Close()
-	err = e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
-	if err == nil && e.isFromRclone() && e.request.Method == "COPY" && destination == e.destination {
-		e.recordCopy(formatTag(getAttributes(info).ID, snapshot.Generation()), snapshot.Size())
-	}
-	return err
+	return e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

@@ -118,7 +118,7 @@ func (e *exchange) servePropfind() error {
 	if err != nil {
 		return err
 	}
-	e.recordReportedVersion(e.path, info)
+	e.clearFailedLookup(e.path)
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
 }
 
@@ -184,7 +184,7 @@ func (e *exchange) writeEntries(own string, query propertyQuery) error {
 		own = ""
 	}
 	for _, info := range infos {
-		e.recordReportedVersion(path.Join(e.path, info.Name()), info)
+		e.clearFailedLookup(path.Join(e.path, info.Name()))
 	}
 	return e.appendMultistatus(own)
 }

@@ -80,7 +80,7 @@ func (e *exchange) serveProppatch() error {
 		case parseTime != nil:
 			if isValid = len(change.value.children) == 1; isValid {
 				e.modifyTime, err = parseTime(strings.TrimSpace(change.value.children[0].text))
-				e.modifyTime, isValid = e.backdateRecentTime(e.modifyTime), err == nil
+				isValid = err == nil
 			}
 		default:
 			properties = append(properties, change.value)

@@ -15,7 +15,7 @@ import (
 // recentTimeLimit is how long after the start of a second an edit can still get a time in it, with a margin for clocks.
 const recentTimeLimit = 2 * time.Second
 
-// stableTimeAge is how long after the start of a second backdateRecentTime can still return it.
+// stableTimeAge is the age from which a time is reported to rclone.
 const stableTimeAge = recentTimeLimit + time.Second
 
 // checksumsName is the property by which rclone shows that it also compares modification times.
@@ -38,15 +38,6 @@ func (e *exchange) checkRcloneListingPath(info fs.FileInfo) error {
 		return newStatusError(http.StatusBadRequest, "the path %q has an extra slash, expected %q; correct the URL or the remote path", name, e.path)
 	}
 	return nil
-}
-
-// backdateRecentTime returns the time that a copy by rclone gets. If the source can still change within the second of
-// modifyTime, that is a second earlier, so the next run finds a difference and copies the file again.
-func (e *exchange) backdateRecentTime(modifyTime time.Time) time.Time {
-	if e.isFromRclone() && time.Since(modifyTime.Truncate(time.Second)).Abs() < recentTimeLimit {
-		return modifyTime.Add(-time.Second)
-	}
-	return modifyTime
 }
 
 // timeRange has the whole seconds between its bounds, which it excludes. The zero value is empty.

@@ -54,7 +54,7 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 	describeBody := e.hashBody()
 	err := put()
 	if err == nil && e.ctx.Err() == nil {
-		e.recordUpload(e.path, describeBody())
+		e.recordUpload(describeBody())
 		remove()
 	} else {
 		time.AfterFunc(failedUploadLifetime, remove)

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // rclone takes the name of a directory for free if its source is a file.
@@ -23,16 +25,24 @@ func TestRcloneReplacesNoDirectory(t *testing.T) {
 func TestRcloneVerifiesNoCopyAgainstALaterWrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
-		require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/unhashed", omitChecksumsHeader, "1"))
-		s.appendOutsideWebDAV("/unhashed", " comment")
-		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/unhashed", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-		require.Contains(s, body, "getcontentlength>4<")
-
 		s.describeForRclone("/source")
 		require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/job"))
 		s.appendOutsideWebDAV("/job", " comment")
-		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO"))
-		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO comment"))
+		s.verifyAsRclone("/job", "TODO")
+		contents := s.readIfExists("/job")
+		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
+	})
+}
+
+// rclone 1.73 verifies a COPY on another connection.
+func TestRcloneDeletesRepeatedCopy(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
+		for range 2 {
+			require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/copy"))
+			s.describeOnOtherConnection("/copy")
+			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/copy"))
+		}
 	})
 }
 
@@ -42,9 +52,10 @@ func TestRcloneKeepsCopyOfAChangedSource(t *testing.T) {
 		s.requireStatus(http.StatusCreated, "PUT", "/backup", "old")
 		s.describeForRclone("/source")
 		s.appendOutsideWebDAV("/source", " comment")
-		require.Equal(s, http.StatusNoContent, s.sendAsRclone("COPY", "/source", "Destination", "/backup"))
-		s.describeForRclone("/backup")
-		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/backup"))
-		s.requireContent("/backup", "TODO comment")
+		if s.sendAsRclone("COPY", "/source", "Destination", "/backup") == http.StatusNoContent {
+			s.verifyAsRclone("/backup", "TODO")
+		}
+		contents := s.readIfExists("/backup")
+		knownbug.ExpectFailure(t, "remote3", func(t require.TestingT) { require.Contains(t, []string{"old", "TODO", "TODO comment"}, contents) })
 	})
 }

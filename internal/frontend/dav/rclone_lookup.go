@@ -22,7 +22,7 @@ func (e *exchange) trackRcloneLookup(propfind func() error) error {
 	upload, isUploaded := e.unverifiedUploads.Peek(e.path)
 	switch {
 	case e.ctx.Err() == nil && (err == nil || getStatus(err) == http.StatusNotFound):
-		e.failedLookups.Remove(e.getLookupKey(e.path))
+		e.clearFailedLookup(e.path)
 		if isUploaded {
 			upload.hasLookup.Store(true)
 		}
@@ -32,6 +32,13 @@ func (e *exchange) trackRcloneLookup(propfind func() error) error {
 		e.failedLookups.Add(e.getLookupKey(e.path), cmp.Or(err, e.ctx.Err()))
 	}
 	return err
+}
+
+// clearFailedLookup notes that rclone has got a description of name.
+func (e *exchange) clearFailedLookup(name string) {
+	if e.isFromRclone() {
+		e.failedLookups.Remove(e.getLookupKey(name))
+	}
 }
 
 // checkLastLookup refuses to replace the existing entry name if rclone may take it for absent. rclone does not retry the status.

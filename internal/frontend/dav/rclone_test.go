@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,15 +47,7 @@ func TestRcloneWithoutVendorIsRefused(t *testing.T) {
 // rclone skips a file whose two times are in the same second, so it must not get the second that can still have an edit.
 func TestRcloneNeverGetsTheCurrentSecond(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		putWithTime := func(modifyTime time.Time) time.Time {
-			s.requireStatus(http.StatusCreated, "PUT", "/upload", "100", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(modifyTime.Unix(), 10))
-			info, err := s.volume.Stat(s.Context(), "/upload")
-			require.NoError(t, err)
-			require.NoError(t, s.volume.Remove(s.Context(), "/upload"))
-			return info.ModTime()
-		}
 		now := time.Now().Truncate(time.Second)
-		require.Less(t, putWithTime(now).Unix(), now.Unix())
 		require.NoError(t, s.volume.WriteFile(s.Context(), "/download", []byte("100"), 0o644))
 		require.NoError(t, s.volume.Chtimes(s.Context(), "/download", now, now))
 		expected := now.UTC().Format(http.TimeFormat)
@@ -64,7 +55,6 @@ func TestRcloneNeverGetsTheCurrentSecond(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(now), 2*time.Second, "the response precedes the end of its second and the margin for clocks")
 
 		time.Sleep(3 * time.Second)
-		require.Equal(t, now.Unix(), putWithTime(now).Unix())
 		require.Contains(t, s.describeForRclone("/download"), expected)
 	})
 }
@@ -227,7 +217,13 @@ func (s *testServer) requireRefusedWithoutChecksum(path, reason string) {
 		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1")
 		require.Contains(s, body, path)
 	}
+	expected, err := s.volume.Stat(s.Context(), path)
+	require.NoError(s, err)
 	s.requireStatus(http.StatusConflict, "PUT", path, "900", "User-Agent", rcloneAgent)
+	actual, err := s.volume.Stat(s.Context(), path)
+	require.NoError(s, err)
+	require.Equal(s, formatFileTag(expected), formatFileTag(actual), "the refused PUT has changed the file's ID or generation")
+	require.Equal(s, expected.Size(), actual.Size())
 	s.requireStatus(http.StatusNoContent, "PUT", path, "900", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
 	require.Equal(s, 2*listingConcurrency+1, strings.Count(s.listForRclone(http.StatusMultiStatus, owncloudQuery), "SHA1:"))
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 var listedTimePattern = regexp.MustCompile(`/ledger<.*?getlastmodified>([^<]+)<`)
@@ -65,15 +67,19 @@ func TestRcloneGetsAnotherTimeInEachListingOfABusyFile(t *testing.T) {
 	})
 }
 
-// The second upload has an edit from the second of the first, and comes as soon as a download has listed that.
-func TestRcloneGetsAnotherTimeForEachUpload(t *testing.T) {
+// The source gets an edit of equal size within the second of the uploaded version. rclone copies it only if the times differ.
+func TestRcloneSyncCopiesEditInSecondOfUpload(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		sleepUntilFraction(time.Millisecond)
-		sourceTime := strconv.FormatInt(time.Now().Unix(), 10)
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", "User-Agent", rcloneAgent, modifyTimeHeader, sourceTime)
-		firstTime := s.getTimeForRclone("/")
-		s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", "User-Agent", rcloneAgent, modifyTimeHeader, sourceTime)
-		require.NotEqual(t, firstTime, s.getTimeForRclone("/"))
+		sourceTime := time.Now().UTC()
+		headers := []string{"User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(sourceTime.Unix(), 10)}
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", headers...)
+		require.True(s, s.verifyAsRclone("/ledger", "100"))
+		if editTime := time.Now().UTC(); s.getTimeForRclone("/") != editTime.Format(http.TimeFormat) {
+			s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", headers...)
+		}
+		contents := s.readIfExists("/ledger")
+		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Equal(t, "900", contents) })
 	})
 }
 
@@ -106,15 +112,16 @@ func TestUploadIsNotBackdatedToAListedTime(t *testing.T) {
 	})
 }
 
-// Later versions of rclone set only the time if the checksums are equal. The source can still change within that second.
-func TestRcloneSetsNoRecentTimeByProperty(t *testing.T) {
+// rclone bisync takes any other time than its source's for an edit in the volume.
+func TestRcloneUploadKeepsRecentTime(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
 		sourceTime := time.Now().Unix()
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(sourceTime, 10))
+		require.Equal(s, sourceTime, s.getStoredTime("/ledger"))
+		require.Equal(s, time.Unix(sourceTime, 0).UTC().Format(http.TimeFormat), s.getTimeForRclone("/"))
+
+		sourceTime = time.Now().Unix()
 		update := `<propertyupdate xmlns="DAV:"><set><prop><lastmodified>` + strconv.FormatInt(sourceTime, 10) + `</lastmodified></prop></set></propertyupdate>`
-		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
-		require.Less(s, s.getStoredTime("/ledger"), sourceTime)
-		time.Sleep(recentTimeLimit)
 		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
 		require.Equal(s, sourceTime, s.getStoredTime("/ledger"))
 	})

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,7 @@ import (
 // verificationTimeout bounds how long after one request of rclone the server expects the next step of its operation.
 const verificationTimeout = 10 * time.Second
 
-// uploadedVersion describes the body of a PUT, or the source of a COPY.
+// uploadedVersion describes the body of a PUT.
 type uploadedVersion struct {
 	size int64
 	sums checksums
@@ -27,12 +26,7 @@ type uploadedVersion struct {
 	isReported, isDisputed atomic.Bool
 	// hasLookup is set once any lookup of the path has been answered.
 	hasLookup atomic.Bool
-	// mayBeDiscarded is set for a version that can have replaced another, until rclone lists it after its verification.
-	mayBeDiscarded atomic.Bool
 }
-
-// hasChecksums is false for a COPY of a version that no listing has hashed.
-func (u *uploadedVersion) hasChecksums() bool { return u.sums != checksums{} }
 
 // canAwaitVerification holds briefly after a report too, because another uploading rclone can have got that.
 func (u *uploadedVersion) canAwaitVerification() bool {
@@ -40,69 +34,63 @@ func (u *uploadedVersion) canAwaitVerification() bool {
 	return age < verificationTimeout || !u.isReported.Load() && age < failedUploadLifetime
 }
 
-// hashedBody fails at its end if it differs from checksumHeader, because rclone would delete that upload as corrupt.
+// hashedBody fails at its end if it differs from checksumHeader, because rclone would delete that upload as corrupt,
+// and leave neither version.
 type hashedBody struct {
 	io.ReadCloser
 	hasher *checksumHasher
 	// checksumHeader is the value of OC-Checksum, which rclone takes from its source before reading it.
 	checksumHeader string
+	// permitsMismatch is called at the end of a body that differs.
+	permitsMismatch func() bool
 }
 
 func (b hashedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := io.TeeReader(b.ReadCloser, b.hasher).Read(buffer)
 	if expected, hasDigest := strings.CutPrefix(b.checksumHeader, "SHA1:"); hasDigest && errors.Is(err, io.EOF) {
-		if actual := fmt.Sprintf("%x", b.hasher.getChecksums().sha1Digest); !strings.EqualFold(actual, expected) {
+		if actual := fmt.Sprintf("%x", b.hasher.getChecksums().sha1Digest); !strings.EqualFold(actual, expected) && !b.permitsMismatch() {
 			return 0, fmt.Errorf("its SHA-1 is %s, but OC-Checksum has %q; the source may have changed", actual, expected)
 		}
 	}
 	return byteCount, err
 }
 
+// permitsChecksumMismatch reports whether rclone gets no checksum to compare, or the PUT has no file to replace.
+// rclone sends OC-Checksum even with --ignore-checksum.
+func (e *exchange) permitsChecksumMismatch() bool {
+	if e.omitsChecksums() {
+		return true
+	}
+	_, err := e.volume.Lstat(e.ctx, e.path)
+	return isMissing(err)
+}
+
 // hashBody returns a function that describes what has been read of the request's body.
 func (e *exchange) hashBody() (describe func() *uploadedVersion) {
 	hasher := newChecksumHasher()
-	e.request.Body = hashedBody{e.request.Body, hasher, e.request.Header.Get("OC-Checksum")}
+	e.request.Body = hashedBody{e.request.Body, hasher, e.request.Header.Get("OC-Checksum"), e.permitsChecksumMismatch}
 	return func() *uploadedVersion {
 		return &uploadedVersion{size: hasher.size, sums: hasher.getChecksums(), time: time.Now()}
 	}
 }
 
-// recordUpload keeps version for the next PROPFIND of name. Of two concurrent uploads, one will fail its verification.
-func (e *exchange) recordUpload(name string, version *uploadedVersion) {
-	if earlier, isFound := e.unverifiedUploads.Peek(name); isFound && !earlier.isReported.Load() && time.Since(earlier.time) < verificationTimeout {
-		e.refuseNextDeletion(name)
+// recordUpload keeps version for the next PROPFIND of e.path. Of two concurrent uploads, one will fail its verification.
+func (e *exchange) recordUpload(version *uploadedVersion) {
+	if earlier, isFound := e.unverifiedUploads.Peek(e.path); isFound && !earlier.isReported.Load() && time.Since(earlier.time) < verificationTimeout {
+		e.refuseNextDeletion()
 	}
-	// Without checksums rclone verifies only the size, which it has chosen itself for a PUT.
-	version.mayBeDiscarded.Store(!e.isCreated && (!e.omitsChecksums() || e.request.Method != http.MethodPut))
-	e.unverifiedUploads.Add(name, version)
+	e.unverifiedUploads.Add(e.path, version)
 	e.uploadConnections.Add(e.request.RemoteAddr, struct{}{})
 }
 
-// recordCopy is recordUpload for a COPY, which rclone verifies against its listing of the source.
-func (e *exchange) recordCopy(sourceTag string, size int64) {
-	sums, _ := e.cachedChecksums.Get(sourceTag)
-	e.recordUpload(e.destination, &uploadedVersion{size: size, sums: sums, time: time.Now()})
-}
-
-// checkRcloneDiscard refuses one DELETE that directly follows the verification of an overwrite: rclone has found its source
-// changed, and would leave neither version. A command that means to delete a file lists it first, except for rclone mount.
-func (e *exchange) checkRcloneDiscard() error {
-	upload, isFound := e.unverifiedUploads.Peek(e.path)
-	if e.isFromRclone() && isFound && time.Since(upload.time) < failedUploadLifetime && upload.mayBeDiscarded.Swap(false) {
-		return newStatusError(http.StatusConflict, "%q has just replaced its previous version, and rclone has not listed it since; repeat the DELETE to remove it", e.path)
-	}
-	return nil
-}
-
-func (e *exchange) refuseNextDeletion(name string) {
-	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(name))
+func (e *exchange) refuseNextDeletion() {
+	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(e.path))
 }
 
 // isUploadVerification reports whether this PROPFIND is the one that gets the uploaded version of e.path.
 func (e *exchange) isUploadVerification() bool {
 	upload, isFound := e.unverifiedUploads.Peek(e.path)
-	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load() &&
-		(upload.hasChecksums() || e.omitsChecksums())
+	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load()
 }
 
 // describeOwnResource is describeResource for the request's path, which can be the verification of an upload.
@@ -116,9 +104,9 @@ func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (s
 		return e.describeResource(e.path, info, query)
 	}
 	description, err := e.describeResource(e.path, info, query)
-	hasChanged := info.Size() != upload.size || e.ownChecksums != nil && upload.hasChecksums() && *e.ownChecksums != upload.sums
+	hasChanged := info.Size() != upload.size || e.ownChecksums != nil && *e.ownChecksums != upload.sums
 	if hasChanged && !upload.isDisputed.Swap(true) {
-		e.refuseNextDeletion(e.path)
+		e.refuseNextDeletion()
 	}
 	return description, err
 }

@@ -2,6 +2,7 @@ package dav
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,42 +11,59 @@ import (
 )
 
 // These are the requests of rclone move out of the volume.
-func TestRcloneDeletesOnlyTheListedVersion(t *testing.T) {
+func TestRcloneMoveKeepsWriteDuringDownload(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		for _, listedPath := range []string{"/", "/ledger"} {
-			s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
-			s.getTimeForRclone(listedPath)
-			require.Equal(s, http.StatusOK, s.sendAsRclone("GET", "/ledger"))
-			s.appendOutsideWebDAV("/ledger", " 900")
-			require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/ledger"))
-			s.requireContent("/ledger", "100 900")
-			s.getTimeForRclone(listedPath)
-			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/ledger"))
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		s.describeForRclone("/ledger")
+		downloaded, _ := s.requireStatus(http.StatusOK, "GET", "/ledger", "", "User-Agent", rcloneAgent)
+		s.appendOutsideWebDAV("/ledger", " 900")
+		s.sendAsRclone("DELETE", "/ledger")
+		copies := []string{downloaded, s.readIfExists("/ledger")}
+		knownbug.ExpectFailure(t, "remote9", func(t require.TestingT) { require.Contains(t, copies, "100 900") })
+	})
+}
+
+// rclone mount deletes without a listing, and reports no refusal to a program if it has a pending upload of the file.
+func TestRcloneMountDeletesChangedFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for name, writerAgent := range map[string]string{"/own": rcloneAgent, "/shared": "other"} {
+			s.requireStatus(http.StatusCreated, "PUT", name, "100")
+			s.describeForRclone(name)
+			s.requireStatus(http.StatusNoContent, "PUT", name, "900", "User-Agent", writerAgent)
+			if writerAgent == rcloneAgent {
+				s.describeForRclone(name) // This is the verification.
+			}
+			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", name), writerAgent)
 		}
 	})
 }
 
-func TestListingByAnotherRclonePermitsNoDeletion(t *testing.T) {
+func (s *testServer) readLedgerRangeAsRclone(byteRange string) string {
+	body, _ := s.requireStatus(http.StatusPartialContent, "GET", "/ledger", "", "Range", "bytes="+byteRange, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
+	return body
+}
+
+// After a refusal, rclone mount would lose a cached write, and rclone 1.60 the previous local copy.
+func TestRcloneReadsRangeOfChangedFile(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
-		s.describeForRclone("/ledger")
+		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/ledger", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
 		s.appendOutsideWebDAV("/ledger", " 900")
-		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-		status := s.sendAsRclone("DELETE", "/ledger")
-		knownbug.ExpectFailure(t, "share5", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
+		require.Equal(s, "100", s.readLedgerRangeAsRclone("0-2"))
 	})
 }
 
 func TestRcloneWithoutChecksumsReadsRangesOfOneVersion(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
-		for range 2 {
-			s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/ledger", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-			require.Equal(s, http.StatusPartialContent, s.sendAsRclone("GET", "/ledger", "Range", "bytes=0-1", omitChecksumsHeader, "1"))
-			s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "999")
-			require.Equal(s, http.StatusConflict, s.sendAsRclone("GET", "/ledger", "Range", "bytes=2-", omitChecksumsHeader, "1"))
-			require.Equal(s, http.StatusOK, s.sendAsRclone("GET", "/ledger", omitChecksumsHeader, "1"))
-		}
+		versions := []string{"100", "25999"}
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", versions[0])
+		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/ledger", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
+		firstRange := s.readLedgerRangeAsRclone("0-1")
+		s.requireStatus(http.StatusNoContent, "PUT", "/ledger", versions[1])
+		downloaded := firstRange + s.readLedgerRangeAsRclone("2-2")
+		knownbug.ExpectFailure(t, "remote11", func(t require.TestingT) { require.Contains(t, versions, downloaded) })
+		mounted := s.readLedgerRangeAsRclone("0-2") // rclone mount reads up to the listed size.
+		knownbug.ExpectFailure(t, "remote8", func(t require.TestingT) { require.Contains(t, versions, mounted) })
 	})
 }
 
@@ -62,24 +80,26 @@ func TestRcloneUploadWithWrongChecksumKeepsOldFile(t *testing.T) {
 	})
 }
 
-// These are rclone's requests if its source changes between the last byte of the upload and the verification.
+// rclone sends OC-Checksum even with --ignore-checksum.
+func TestRcloneUploadsChangingFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", "User-Agent", rcloneAgent, "OC-Checksum", formatSHA1("500"))
+		s.requireContent("/ledger", "100")
+		s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", "User-Agent", rcloneAgent, "OC-Checksum", formatSHA1("500"), omitChecksumsHeader, "1")
+		s.requireContent("/ledger", "900")
+		<-s.startRequest("PUT", "/ledger", strings.NewReader("700"), "User-Agent", rcloneAgent, "OC-Checksum", formatSHA1("500"))
+		contents := s.readIfExists("/ledger")
+		knownbug.ExpectFailure(t, "guard5", func(t require.TestingT) { require.Equal(t, "700", contents) })
+	})
+}
+
+// The source changes between the last byte of the upload and the verification.
 func TestRcloneKeepsAVersionIfItsSourceChanges(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		for _, isListed := range []bool{false, true} {
-			require.NoError(s, s.volume.WriteFile(s.Context(), "/brief", []byte("old"), 0o644))
-			s.requireStatus(http.StatusNoContent, "PUT", "/brief", "new", "User-Agent", rcloneAgent)
-			s.describeForRclone("/brief")
-			if isListed { // This is rclone delete.
-				s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-			} else {
-				require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/brief"))
-				s.requireContent("/brief", "new")
-			}
-			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/brief"))
-		}
-		s.requireStatus(http.StatusCreated, "PUT", "/mounted", "old")
-		for _, method := range []string{"PUT", "DELETE"} {
-			require.Equal(s, http.StatusNoContent, s.sendAsRclone(method, "/mounted", omitChecksumsHeader, "1"))
-		}
+		s.requireStatus(http.StatusCreated, "PUT", "/brief", "old")
+		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "new", "User-Agent", rcloneAgent)
+		s.verifyAsRclone("/brief", "new edit")
+		contents := s.readIfExists("/brief")
+		knownbug.ExpectFailure(t, "remote3", func(t require.TestingT) { require.Contains(t, []string{"old", "new"}, contents) })
 	})
 }
