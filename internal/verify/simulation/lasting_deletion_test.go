@@ -37,14 +37,17 @@ func (s *simulation) createDeletionVolumes() {
 	}
 }
 
-// checkDeletionFreesQuota deletes the files of a volume, and requires that its usage is 0 before the first fault ends.
-// If isLeaderFlapping, a metadata server keeps failing and returning, and the limit is flappingDeletionTimeout.
+// checkDeletionFreesQuota deletes the files of a volume, and requires that its usage is 0 within minLastingDuration.
+// If isLeaderFlapping, a metadata server keeps failing and returning, and the limit for the usage, but not for the deletions, is
+// flappingDeletionTimeout. The caller ends no fault until it returns.
 func (s *simulation) checkDeletionFreesQuota(volumeName string, isLeaderFlapping bool) {
 	timeout := minLastingDuration
 	if isLeaderFlapping {
 		timeout = flappingDeletionTimeout
 	}
-	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
+	usageCtx, cancelUsage := context.WithTimeout(s.t.Context(), timeout)
+	defer cancelUsage()
+	ctx, cancel := context.WithTimeout(usageCtx, minLastingDuration)
 	defer cancel()
 	deleter, err := client.Dial(ctx, s.cluster.NewClientConfig("deleter of "+volumeName))
 	if !assert.NoError(s.t, err) {
@@ -63,9 +66,9 @@ func (s *simulation) checkDeletionFreesQuota(volumeName string, isLeaderFlapping
 		return
 	}
 	var lastQuota *wire.Quota
-	for range periodic.Ticks(ctx, time.Second) {
+	for range periodic.Ticks(usageCtx, time.Second) {
 		var quota *wire.Quota
-		if quota, err = metaclient.Call(ctx, s.meta, format.ClusterGroup, wire.GetQuota, &wire.Quota{Volume: record.Id}); err == nil {
+		if quota, err = metaclient.Call(usageCtx, s.meta, format.ClusterGroup, wire.GetQuota, &wire.Quota{Volume: record.Id}); err == nil {
 			if lastQuota = quota; quota.UsedBlocks == 0 {
 				return
 			}

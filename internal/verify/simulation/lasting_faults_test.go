@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -113,8 +114,13 @@ func (s *simulation) injectLastingFaults() {
 	}
 	s.background.Go(s.checkAbandonedLock)
 	isLeaderFlapping := i.supervised[i.victims[0]]
+	var deletionCheckCount atomic.Int32
 	for _, name := range deletionVolumeNames {
-		s.background.Go(func() { s.checkDeletionFreesQuota(name, isLeaderFlapping) })
+		deletionCheckCount.Add(1)
+		s.background.Go(func() {
+			defer deletionCheckCount.Add(-1)
+			s.checkDeletionFreesQuota(name, isLeaderFlapping)
+		})
 	}
 	if s.replicaCount != 0 {
 		s.background.Go(s.requestMoves)
@@ -123,6 +129,9 @@ func (s *simulation) injectLastingFaults() {
 		i.replaceStorage()
 	}
 	i.superviseFor(minLastingDuration + drawDuration(i.random, maxLastingDuration-minLastingDuration))
+	for deletionCheckCount.Load() > 0 { // flappingDeletionTimeout can exceed the drawn duration.
+		i.superviseFor(restartDelay)
+	}
 	i.pulses = nil
 	for _, index := range i.random.Perm(len(ends)) {
 		i.logEvent("end fault %d", index+1)
