@@ -19,8 +19,11 @@ That needs feature level 2, and nothing from the client. A move to an unused nam
 
 **Cost.** No further read. To replace one damaged file with another, the target must first be removed.
 
-**What remains.** A source that has lost only the writes since its last link or rename looks intact, which is redo2. Only the source of an exchange is checked. A program that
+**What remains.** A source that has lost only the writes since its last link or rename looks intact, which is redo2. A program that
 moves the target away first, or renames a directory, is not protected.
+
+**Exchanges.** The first fix checked only an exchange's source. `RENAME_EXCHANGE` is symmetric, so a program may pass `doc` first, and then unlinks `doc.tmp`, which by then
+is the intact file. On real processes that lost 6 of 30 files. Both files are checked now, so a damaged file is replaced by a plain rename, not by an exchange.
 
 **Tests.** `TestDamagedFileReplacesNoOtherFile` failed before. `TestRenameBesideWriteAndLinkReportsNoDamage` fails with the first rejected design.
 On real processes, 31 of 90 renames by the mount and 19 of 90 by `blindfs mv` are now refused, and no target is lost.

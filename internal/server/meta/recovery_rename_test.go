@@ -116,11 +116,13 @@ func TestDamagedFileReplacesNoOtherFile(t *testing.T) {
 
 				require.ErrorIs(s, rename("temporary", "file", 0), errcode.DataMissing)
 				require.ErrorIs(s, rename("temporary", "file", namespace.RenameExchange), errcode.DataMissing)
+				require.ErrorIs(s, rename("file", "temporary", namespace.RenameExchange), errcode.DataMissing)
 				require.ErrorIs(s, rename("temporary", "file", namespace.RenameNoReplace), errcode.Exists)
 				_, err := s.volume.Link(ctx, id, format.RootID, "file", true)
 				require.ErrorIs(s, err, errcode.DataMissing)
 
 				require.NoError(s, rename("temporary", "temporary", 0))
+				require.NoError(s, rename("temporary", "temporary", namespace.RenameExchange))
 				require.NoError(s, rename("temporary", "moved", 0))
 				require.ErrorIs(s, rename("temporary", "file", 0), errcode.NotFound)
 				require.NoError(s, rename("file", "moved", 0))

@@ -79,21 +79,22 @@ func (t treeReader) checkFirstLinks(files []*wire.NamedContents) error {
 }
 
 // checkReplacement refuses a link or rename that would give a damaged file the name of another inode.
+// An exchange does that to both of its files.
 func (t treeReader) checkReplacement(request *wire.ChangeNamespaceRequest, files []*wire.NamedContents) error {
 	link, rename := request.GetLink(), request.GetRename()
 	key, source, mayReplace := link.GetKey(), link.GetValue().GetChild(), link.GetReplace()
 	if rename != nil {
 		key, source, mayReplace = rename.Destination, rename.DestinationValue.Child, !rename.NoReplace
 	}
-	isDamaged := slices.ContainsFunc(files, func(named *wire.NamedContents) bool { return named.IsDamaged && bytes.Equal(named.File, source) })
-	if !isDamaged || !mayReplace || rename != nil && !t.hasPredictedChildren(rename) {
+	damagedIndex := slices.IndexFunc(files, (*wire.NamedContents).GetIsDamaged)
+	if damagedIndex < 0 || !mayReplace || rename != nil && !t.hasPredictedChildren(rename) {
 		return nil
 	}
 	// executeChange reports the errors of the lookup.
 	if target, _ := t.findEntry(key); target == nil || bytes.Equal(target.File, source) {
 		return nil
 	}
-	return errcode.New(errcode.DataMissing, "force-rejoin has lost contents of file %x, so it cannot replace another file; remove it, or move it to an unused name", source)
+	return errcode.New(errcode.DataMissing, "force-rejoin has lost contents of file %x, so it cannot replace another file; remove it, or move it to an unused name", files[damagedIndex].File)
 }
 
 // raiseMinContents follows a successful change. It keeps a version that is newer than the history, or lost.
