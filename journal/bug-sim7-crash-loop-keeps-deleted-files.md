@@ -17,3 +17,6 @@ risks data for space. Refusing every takeover for 15 s would also delay shards w
 
 **Tests.** `TestCrashLoopKeepsNoDeletedFile` failed in all three cases before. `TestPreferredLeaderTakesOverDuringDeletions` shows that the refusal ends. The simulation no longer excuses
 a server that keeps failing. It allows 50 s then instead of 35 s, for three grace periods. On real processes with a kill every 8 s, the usage was 0 after 16 s; before, it was unchanged after 49 s.
+
+A model reading that change found that the faults last 35 to 70 s, so the check could pass after their end, and that its deletions had gained the 50 s too.
+The faults now last until the check has ended, and the deletions have 35 s again.
