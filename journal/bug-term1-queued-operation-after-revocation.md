@@ -26,8 +26,7 @@ Twins:
 **Cost.** A refused batch ends the combiner's term, and costs each of its appends one copy. With 20 role changes in a row under appenders with administrators' certificates,
 the longest append took 1.0 to 2.5 s in three simulated runs, and none failed. A gate keeps one map entry for each role that has changed since its start.
 
-**What remains.** By reading only: no fence stops a revoked administrator's own request that the server is already executing, such as a commit whose blocks the relay is storing, or
-a change of names that waits for a recall.
+A revoked administrator's requests that the server is already executing are [fence1](bug-fence1-running-request-after-revocation.md).
 
 **Tests.** All 12 cases of `TestQueuedTruncateDoesNotFollowRevocation` failed before, as did `TestWriteBehindRecallDoesNotFollowRevocation`. `TestRepeatedRoleChangesFailNoAppend`
 covers the other writers. On real processes, the tester's script passes with a truncate, an append, a demotion, and a revocation between a deletion and an undeletion.

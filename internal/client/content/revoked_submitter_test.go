@@ -13,6 +13,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -179,6 +181,87 @@ func TestWriteBehindRecallDoesNotFollowRevocation(t *testing.T) {
 			err := <-result
 			require.Equal(t, expected, string(clienttest.ReadFile(t, cluster.OpenVolume("reader"), file)))
 			require.Equal(t, expected == "new", err == nil, "error: %v", err)
+		})
+	}
+}
+
+// requireNoChangeAfterRevocation starts the change that prepare returns, and revokes alice after delay.
+// Her change must not apply after the revocation has returned, and another client's must succeed.
+func requireNoChangeAfterRevocation(t *testing.T, options simcluster.Options, delay time.Duration,
+	prepare func(s revocationScenario, writer, reader *client.Volume) (change func() error, isApplied func() bool),
+) {
+	for name, c := range map[string]struct {
+		writerName           string
+		revokeAccess         func(revocationScenario) error
+		hasMemberCertificate bool
+	}{
+		"member":              {"alice", revocationScenario.revokeMember, true},
+		"administrator":       {"alice", revocationScenario.revokeAdministrator, false},
+		"other administrator": {"bob", revocationScenario.revokeAdministrator, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+				s := revocationScenario{t, cluster, cluster.Dial("administrator", nil)}
+				writer, _ := s.openAsWriter(c.writerName, c.hasMemberCertificate)
+				change, isApplied := prepare(s, writer, cluster.OpenVolume("reader"))
+				result := make(chan error, 1)
+				go func() { result <- change() }()
+				time.Sleep(delay)
+				require.Empty(t, result, "the change must wait on the server")
+				cluster.Net.Isolate("alice-laptop") // Her client would abort the operation.
+				require.NoError(t, c.revokeAccess(s))
+				wasApplied := isApplied()
+				require.True(t, !wasApplied || c.hasMemberCertificate, "only a revocation that waits for the key epoch fence may outlast the change")
+				time.Sleep(10 * time.Second)
+				cluster.Net.Heal()
+				if err := <-result; c.writerName == "bob" {
+					require.NoError(t, err)
+				}
+				require.Equal(t, wasApplied || c.writerName == "bob", isApplied())
+			})
+		})
+	}
+}
+
+func TestRelayedWriteDoesNotFollowRevocation(t *testing.T) {
+	requireNoChangeAfterRevocation(t, simcluster.Options{AreClientsDistant: true}, 100*time.Millisecond, func(s revocationScenario, writer, reader *client.Volume) (func() error, func() bool) {
+		file := clienttest.CreateFile(s.T, writer, []byte("old"))
+		for _, node := range s.cluster.Storage {
+			node.SetSyncDelay(200 * time.Millisecond)
+		}
+		return func() error { return writer.WriteAt(s.Context(), file, []byte("new"), 0) },
+			func() bool { return string(clienttest.ReadFile(s.T, reader, file)) == "new" }
+	})
+}
+
+// If the broken link is the one to the shard's leader, the request arrives on a proxy's connection.
+func TestUnlinkBehindRecallDoesNotFollowRevocation(t *testing.T) {
+	for _, unreachable := range []string{"meta1", "meta2", "meta3"} {
+		t.Run(unreachable, func(t *testing.T) {
+			requireNoChangeAfterRevocation(t, simcluster.Options{}, 800*time.Millisecond, func(s revocationScenario, writer, reader *client.Volume) (func() error, func() bool) {
+				holder := s.cluster.OpenVolume("holder")
+				s.cluster.Net.Partition([]string{"alice-laptop", "bob-laptop"}, []string{unreachable})
+				file := clienttest.CreateFile(s.T, writer, nil)
+				_, err := writer.Link(s.Context(), file, format.RootID, "link", false)
+				require.NoError(s, err)
+				clienttest.EnableReadLeases(holder)
+				for range 5 {
+					time.Sleep(time.Second)
+					for _, volume := range []*client.Volume{writer, holder} {
+						_, err := volume.Stat(s.Context(), file)
+						require.NoError(s, err)
+					}
+				}
+				s.cluster.Net.Isolate("holder")
+				return func() error { return writer.Unlink(s.Context(), format.RootID, "link") }, func() bool {
+					_, err := reader.Lookup(s.Context(), format.RootID, "link")
+					if err != nil {
+						require.ErrorIs(s, err, errcode.NotFound)
+					}
+					return err != nil
+				}
+			})
 		})
 	}
 }

@@ -12,11 +12,16 @@ type Authorizer interface {
 // SetAuthorizer makes the server consult authorizer before every handler. It must precede Serve.
 func (s *Server) SetAuthorizer(authorizer Authorizer) { s.authorizer = authorizer }
 
-// CloseConnections closes the connections of the peers that match selects.
+// CloseConnections closes the connections of the peers that match selects, and cancels their forwarded calls.
 func (s *Server) CloseConnections(match func(Peer) bool) {
 	for key := range s.conns.Range {
 		if c := key.(*serverConn); match(c.peer) {
 			c.conn.Close()
+		}
+	}
+	for key := range s.deliveredCalls.Range {
+		if call := key.(*serverCall); match(call.caller) {
+			call.cancel()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -131,6 +132,8 @@ func (call *serverCall) deliverRequest(inner *envelope, expectedRoles ...Role) {
 	h, payload := call.header, *inner.request.(*rawMessage)
 	h.methodID, h.payloadSize = inner.methodID, len(payload)
 	if delivered := c.admitOrRefuse(h, caller, account); delivered != nil {
+		delivered.ctx, delivered.cancel = context.WithCancel(c.ctx)
+		c.server.deliveredCalls.Store(delivered, nil)
 		delivered.dispatch(payload)
 	}
 }

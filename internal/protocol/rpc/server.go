@@ -35,6 +35,8 @@ type Server struct {
 	authorizer   Authorizer
 	clusterID    atomic.Uint64
 	conns        sync.Map // of *serverConn keys
+	// deliveredCalls has a *serverCall key for each unfinished request that a proxy has forwarded to this server.
+	deliveredCalls sync.Map
 	// onOtherCluster is the argument of ObserveOtherClusters, or nil.
 	onOtherCluster func(Peer, uint64)
 	// checkMutationID is the argument of AcceptMutationIDs, or nil.

@@ -143,7 +143,7 @@ func (c *serverConn) admitRequest(h header, caller Peer, account *account) (*ser
 	if !c.usage.tryAcquire(h.payloadSize) {
 		return nil, errcode.New(errcode.Overloaded, "connection is at its limit of %d requests or %d bytes in flight", maxConnCalls, maxConnRequestBytes)
 	}
-	call := &serverCall{conn: c, caller: caller, account: account, handler: handler, header: h, startTime: time.Now()}
+	call := &serverCall{conn: c, ctx: c.ctx, caller: caller, account: account, handler: handler, header: h, startTime: time.Now()}
 	if err := call.addRequestMemory(int64(h.payloadSize) + callMemory); err != nil {
 		c.usage.release(h.payloadSize)
 		return nil, err
@@ -201,6 +201,9 @@ func (c *serverConn) sendError(callID uint64, err error) {
 // serverCall is an admitted request.
 type serverCall struct {
 	conn *serverConn
+	// ctx is that of conn. A forwarded request has a child of it, and cancel.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// caller and account are those of conn, unless the request was forwarded.
 	caller    Peer
 	account   *account
@@ -245,9 +248,9 @@ func (call *serverCall) dispatch(payload []byte) {
 
 func (call *serverCall) newContext() (context.Context, context.CancelFunc) {
 	if call.header.timeoutMillis == 0 {
-		return context.WithCancel(call.conn.ctx)
+		return context.WithCancel(call.ctx)
 	}
-	return context.WithTimeout(call.conn.ctx, time.Duration(call.header.timeoutMillis)*time.Millisecond)
+	return context.WithTimeout(call.ctx, time.Duration(call.header.timeoutMillis)*time.Millisecond)
 }
 
 // recoverPanic must be deferred. It turns a panic into an Internal error for this call alone. If the handler held a
@@ -265,6 +268,10 @@ func (call *serverCall) recoverPanic() {
 func (call *serverCall) finish() bool {
 	if call.finished.Swap(true) {
 		return false
+	}
+	if call.cancel != nil {
+		call.conn.server.deliveredCalls.Delete(call)
+		call.cancel()
 	}
 	call.conn.usage.release(call.header.payloadSize)
 	call.account.requestMemory.Add(-call.memory)

@@ -66,6 +66,8 @@ type Gate struct {
 	revokedAdministrators sync.Map // of certificate names
 	// roleChangeEpochs maps a membership to the key epoch that its last change started. No principal stands for any.
 	roleChangeEpochs sync.Map
+	// revocationCount counts the applied revocations of administrators.
+	revocationCount atomic.Uint64
 
 	// mutex serializes all changes to the fields above.
 	mutex     failstop.Mutex
@@ -335,6 +337,7 @@ func (g *Gate) applyChange(change *wire.AccessChange) {
 	for _, principal := range change.Principals {
 		if change.Volume == 0 {
 			g.revokedAdministrators.Store(principal, nil)
+			g.revocationCount.Add(1)
 		}
 		g.roles.Delete(membership{principal, change.Volume})
 		g.roles.Delete(membership{principal, 0})

@@ -11,6 +11,9 @@ import (
 // GetVersion returns the version of the newest entry of the access log that the gate has applied.
 func (g *Gate) GetVersion() uint64 { return g.version.Load() }
 
+// GetRevocationCount returns how many revocations of administrators the gate has applied. They start no key epoch.
+func (g *Gate) GetRevocationCount() uint64 { return g.revocationCount.Load() }
+
 // HasAccessChanged reports whether caller may have lost its role in volume since the gate admitted its value sealed.
 // It does not block. It includes each change up to the newest key epoch of any request that the gate has admitted.
 func (g *Gate) HasAccessChanged(caller rpc.Peer, volume uint64, sealed []byte) bool {

@@ -18,6 +18,7 @@ import (
 // handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
 // applies the entry. Only a commit that carries its blocks or reaches a follower has a goroutine of its own.
 func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	revocationCount := s.gate.GetRevocationCount()
 	key, err := content.ValidateCommit(request)
 	if err == nil {
 		err = relay.ValidateBlocks(request)
@@ -35,7 +36,7 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	}
 	target := s.getFileShard(key.File)
 	if _, isLeader := target.group.Leadership(); isLeader {
-		s.admitCommit(target, key, request, reply)
+		s.admitCommit(target, key, request, revocationCount, reply)
 		return
 	}
 	s.commitTasks.Go(func() {
@@ -43,26 +44,26 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 			reply(nil, err)
 			return
 		}
-		s.admitCommit(target, key, request, reply)
+		s.admitCommit(target, key, request, revocationCount, reply)
 	})
 }
 
 // admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
-func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, revocationCount uint64, reply func(*wire.CommitResponse, error)) {
 	finish, admitted := target.queues.Admit(key, request, reply)
 	if !admitted {
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
 		return
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
-		s.proposeCommit(target, request, shareAnswer{}, finish)
+		s.proposeCommit(target, request, revocationCount, shareAnswer{}, finish)
 	} else {
-		s.commitTasks.Go(func() { s.relayCommit(target, request, finish) })
+		s.commitTasks.Go(func() { s.relayCommit(target, request, revocationCount, finish) })
 	}
 }
 
 // relayCommit proposes a commit once the blocks that it carries are durable.
-func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish func(*wire.CommitResponse, error)) {
+func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, finish func(*wire.CommitResponse, error)) {
 	isDeclined := request.Relay == wire.RelayMode_RELAY_OPTIONAL
 	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
 		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
@@ -71,7 +72,7 @@ func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, finish 
 		finish(nil, err)
 		return
 	}
-	s.proposeCommit(target, request, shareAnswer{}, func(response *wire.CommitResponse, err error) {
+	s.proposeCommit(target, request, revocationCount, shareAnswer{}, func(response *wire.CommitResponse, err error) {
 		if response != nil {
 			response.RelayDeclined = isDeclined
 		}
@@ -91,7 +92,7 @@ type shareAnswer struct {
 
 // retryWithShare proposes the commit again even after a refusal, because another copy of it may have used the
 // quota, and only the state machine detects duplicates.
-func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, needed *wire.QuotaShareRequest, previous shareAnswer, finish func(*wire.CommitResponse, error)) {
+func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, revocationCount uint64, needed *wire.QuotaShareRequest, previous shareAnswer, finish func(*wire.CommitResponse, error)) {
 	switch {
 	case previous.err != nil:
 		finish(nil, previous.err)
@@ -100,15 +101,15 @@ func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, need
 	default:
 		s.commitTasks.Go(func() {
 			shares, err := s.requestShare(needed)
-			s.proposeCommit(target, request, shareAnswer{shares, err, previous.requestCount + 1}, finish)
+			s.proposeCommit(target, request, revocationCount, shareAnswer{shares, err, previous.requestCount + 1}, finish)
 		})
 	}
 }
 
 // proposeCommit is proposeCheckedCommit, preceded by checkRecoveredCommit until a recovered shard is repaired.
-func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
+func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	if request.Create || target.repairedRecoveryNumber.Load() == target.getRecoveryNumber() {
-		s.proposeCheckedCommit(target, request, answer, finish)
+		s.proposeCheckedCommit(target, request, revocationCount, answer, finish)
 		return
 	}
 	s.commitTasks.Go(func() {
@@ -116,23 +117,27 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, answe
 			finish(nil, err)
 			return
 		}
-		s.proposeCheckedCommit(target, request, answer, finish)
+		s.proposeCheckedCommit(target, request, revocationCount, answer, finish)
 	})
 }
 
 // proposeCheckedCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
 // It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
-func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
+// revocationCount is the gate's at the commit's arrival. After a later revocation, the client must send the commit again.
+func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
 	accessVersion := s.gate.GetVersion()
 	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
+		if err == nil && s.gate.GetRevocationCount() != revocationCount {
+			err = errcode.New(errcode.Unavailable, "an administrator was revoked while the commit of file %x waited", request.File)
+		}
 		if err != nil {
 			finish(nil, err)
 			return
 		}
 		target.group.ProposeAsync(command, func(result any, err error) {
 			if refusal, needsShare := result.(*content.ShareError); needsShare {
-				s.retryWithShare(target, request, refusal.Request, answer, finish)
+				s.retryWithShare(target, request, revocationCount, refusal.Request, answer, finish)
 				return
 			}
 			conflict, isLeased := result.(*readlease.ConflictError)
@@ -142,7 +147,7 @@ func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest
 			}
 			proposeAgain := func() {
 				if s.gate.GetVersion() == accessVersion {
-					s.proposeCommit(target, request, answer, finish)
+					s.proposeCommit(target, request, revocationCount, answer, finish)
 				} else { // The client sends the commit again, through the gate.
 					finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", request.File))
 				}
