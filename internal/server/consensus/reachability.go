@@ -25,13 +25,22 @@ const (
 	// slowLinkCooldown follows a transfer for slow links. The former leader then neither takes group 0 back nor makes another
 	// such transfer, because delays vary, and congestion can come from leading.
 	slowLinkCooldown = 5 * time.Minute
+	// transferRetryDelay replaces slowLinkCooldown while the transfer has not ended the term. Raft aborts a transfer after one
+	// election timeout, during which the group accepts no proposal.
+	transferRetryDelay = 5 * time.Second
 )
 
 func (n *Node) runReachabilityChecks() {
 	g := n.Group(0)
-	var cooldownEnd time.Time
+	var transferTime time.Time
+	var transferTerm uint64
 	for range periodic.Ticks(n.ctx, reachabilityInterval) {
-		isCoolingDown := time.Now().Before(cooldownEnd)
+		cooldown := slowLinkCooldown
+		term, isLeader := g.Leadership()
+		if isLeader && term == transferTerm {
+			cooldown = transferRetryDelay
+		}
+		isCoolingDown := time.Since(transferTime) < cooldown
 		if !g.isReachabilityCheckDue() {
 			continue
 		}
@@ -56,7 +65,7 @@ func (n *Node) runReachabilityChecks() {
 			g.transferForReachability(successor, "more shards", unreachable)
 		case (hasSilentGroup || hasStaleShard) && !isCoolingDown:
 			if g.transferForReachability(successor, "more shards", unreachable) {
-				cooldownEnd = time.Now().Add(slowLinkCooldown)
+				transferTime, transferTerm = time.Now(), term
 			}
 		}
 	}
