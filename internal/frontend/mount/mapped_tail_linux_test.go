@@ -39,8 +39,8 @@ func TestMappingBesideChangesOfTail(t *testing.T) {
 	}
 }
 
+// This test and the next are not parallel: the garbage collector waits for a stalled page fault, and so stops every other test.
 func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
-	t.Parallel()
 	root := newFixture(t)
 	for index := range 4 {
 		root.runCase(fmt.Sprint("File", index), testTruncatesDoNotStall)
@@ -48,7 +48,6 @@ func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
 }
 
 func TestUntracedTruncatesOfMappedFileDoNotStall(t *testing.T) {
-	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("only root can drop a capability from the bounding set")
 	}
