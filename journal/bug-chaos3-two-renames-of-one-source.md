@@ -9,3 +9,9 @@ But if the kernel has a dentry for the target, that lookup is a revalidation, wh
 Two `ESTALE`s in a row were rejected, because the second could then reach the program.
 
 **Test.** `TestUntracedCalls/NoCapability/NoCapabilityRenameToCachedName` failed in 3 of 3 runs before, and in 0 of 10 after.
+
+## pass1: the alias could be final
+
+A model testing this fix found that a recorded dentry may be gone, so that no second lookup follows. An untraced `chdir` then kept the alias, and `getcwd` failed later. The second release fails that case too.
+Only a directory's last name now counts, which fixes that. The kernel does not report the eviction of a file's dentry, so an `O_PATH` descriptor of a file can still keep an alias.
+`TestUntracedLookupOfRenamedTarget` has both cases.

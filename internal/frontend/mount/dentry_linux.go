@@ -72,6 +72,14 @@ func (t *nodeTable) findDentry(key entryKey) *dentry {
 	return t.dentries[key]
 }
 
+// mayRevalidate reports whether the kernel may still have a dentry for key. It keeps only the last name of a directory.
+func (t *nodeTable) mayRevalidate(key entryKey) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	d := t.dentries[key]
+	return d != nil && (!d.child.lastSeen.Load().mode.IsDir() || d == d.child.dentries[len(d.child.dentries)-1])
+}
+
 func (t *nodeTable) listDentries(n *node) []*dentry {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

@@ -96,7 +96,7 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	// The kernel repeats any other call too, and its retry needs no alias. No call with the number 0 has a path.
 	isUnknown := call.number == 0 || call.number == unix.SYS_IO_URING_ENTER
 	if isUnknown || isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
-		if !isRepeated && f.nodes.findDentry(key) != nil { // A revalidation hides an error, and is followed by another LOOKUP.
+		if !isRepeated && f.nodes.mayRevalidate(key) { // A revalidation hides an error, and is followed by another LOOKUP.
 			return true, nil
 		}
 		f.lookups.Remove(threadID)
