@@ -34,6 +34,8 @@ type laggingShardScenario struct {
 	// While dropsAppends is set, meta1 gets no entry of contentShard, which is the shard of the latest commit or window.
 	contentShard atomic.Uint32
 	dropsAppends atomic.Bool
+	// isShardPinned keeps commits from changing contentShard.
+	isShardPinned atomic.Bool
 	// maxFeatureLevel, unless it is nil, applies to the metadata servers that start later.
 	maxFeatureLevel *uint32
 }
@@ -49,7 +51,9 @@ func (s *laggingShardScenario) runTest(t *testing.T, test func(s *laggingShardSc
 	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
 		switch request := request.(type) {
 		case *wire.CommitRequest:
-			s.contentShard.Store(format.GetFileShard(format.FileID(request.File), laggingShardCount))
+			if !s.isShardPinned.Load() {
+				s.contentShard.Store(format.GetFileShard(format.FileID(request.File), laggingShardCount))
+			}
 		case *wire.RestoreWindowRequest:
 			s.contentShard.Store(format.GetFileShard(format.FileID(request.Window.File), laggingShardCount))
 		case *wire.RaftBatch:
