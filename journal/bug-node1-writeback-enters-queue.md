@@ -15,7 +15,17 @@
 **Failed attempt.** Avoiding the queue only after a recall left 4 of 186 files wrong with `--write-back`: a background commit can enter the queue just before.
 Dropping the outdated block was not tried, because it removes only one source of conflicts.
 
-**Cost.** A batch of a file with cached pages takes one more lookup. If the file has a queue, its first upload is wasted. Neither was measured. No protocol changes.
+**Cost.** A batch of a file with cached pages takes one more lookup. If the file has a queue, its first upload is wasted. The lookup was not measured. No protocol changes.
+
+A model testing this fix measured the uploads of a `--write-back` mount that has one page of the file mapped read-only (pass2):
+
+| Uploads per batch | Before (ac7e55d) | After |
+| --- | --- | --- |
+| Appends of 8 MiB to a log to which another mount appends | 1.01 | 1.4 to 1.9 in 5 runs, and 1.01 without the mapping |
+| Overwrites | 2.5 to 2.8 | 2.8 to 3.3 |
+
+`applyToCurrentBase` ignores `maxOptimisticAppendSize`, from which an append otherwise takes the queue's lease first. By reading, the wasted upload is one of the append's six drafts, so the bound on disclosure holds.
+Requiring a writable mapping or pending stores in `mayPrecedeStores` was not tried.
 
 **What remains.** If the queue already has an operation, including a concurrent call on A, B's change recalls the lease only at its commit. It holds the queue's lease by then, so the stores cannot precede it.
 Letting them do so would use up the limited drafts of other clients' appends. A also gives up after 3 s, and a stopped mount's lease runs out, because one client must not block the others.
