@@ -17,8 +17,10 @@ was revoked since the commit's arrival (`meta/commit.go`). That covers the waits
 
 **Cost.** A revocation makes other clients send their waiting commits once more. A forwarded call costs a context and a map entry.
 
-**What remains**, by reading only. A command that was passed to Raft before the revocation still commits, so a slow disk can delay it past the command's return.
+**What remains.** A command that was passed to Raft before the revocation still commits, so a slow disk can delay it past the command's return.
 A lock request that waits behind a reservation or a writer is still granted, and lasts until the revoked client's session expires.
+`TestProposedWriteDoesNotFollowRevocation`, which stalls the shards' replication, and `TestLockBehindReservationDoesNotFollowRevocation` show these in the simulation, and are expected to fail.
+Neither was run on real processes, and the wait behind a writer is known only by reading. No fix was tried.
 
 **Tests.** `TestUnlinkBehindRecallDoesNotFollowRevocation` and `TestRelayedWriteDoesNotFollowRevocation` failed before, for administrators only.
 On real processes, with each of three links broken in turn, the `rm` applied late in one case before and in none after. A member's never did.
