@@ -25,6 +25,8 @@ const (
 	creationTimeout = 10 * time.Second
 	// creationAttemptTimeout is a call's default timeout, because an attempt takes four commits in a row, however slow the disks are.
 	creationAttemptTimeout = 30 * time.Second
+	// freezeWaitTimeout limits the probe and the freeze, and so the time by which a snapshot's contents follow its TimeNs.
+	freezeWaitTimeout = 10 * time.Second
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
 	maxSnapshotJobs = 8
 	// creationLockCount is the number of locks over which volumes are spread.
@@ -78,12 +80,20 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 }
 
 func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount uint32) error {
+	freezeCtx, cancel := context.WithTimeout(ctx, freezeWaitTimeout)
+	defer cancel()
 	// The probe keeps a shard without a leader from freezing the others.
 	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
-		if _, err := s.stepShards(ctx, volume, id, action); err != nil {
+		stepCtx := freezeCtx
+		if action == wire.SnapshotStep_CUT {
+			stepCtx = ctx
+		}
+		if _, err := s.stepShards(stepCtx, volume, id, action); err != nil {
 			_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
 			if errors.Is(err, errcode.Conflict) {
 				err = errcode.New(errcode.Unavailable, "a shard ended its freeze before the cut of snapshot %d", id)
+			} else if stepCtx.Err() != nil {
+				err = errcode.New(errcode.Unavailable, "step %v of snapshot %d: %v", action, id, err)
 			}
 			return err
 		}
