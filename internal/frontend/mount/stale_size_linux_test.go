@@ -19,12 +19,18 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
+// This test is not parallel: another test's stalled page fault can stop the process, and a late retry gets EINTR (file1).
+func TestRetryOfContendedAppendFlag(t *testing.T) {
+	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
+		"ContendedAppendFlag":     testContendedAppendFlag,
+		"AppendFlagBesideBusyLog": testAppendFlagBesideBusyLog,
+	})
+}
+
 func TestStaleKernelSize(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"AppendFlag":                         testAppendFlag,
-		"ContendedAppendFlag":                testContendedAppendFlag,
-		"AppendFlagBesideBusyLog":            testAppendFlagBesideBusyLog,
 		"LateRetryOfAppendFlag":              testLateRetryOfAppendFlag,
 		"AppendFlagAfterStatAndTruncate":     testAppendFlagAfterStatAndTruncate,
 		"AsynchronousAppendFlag":             testAsynchronousAppendFlag,
