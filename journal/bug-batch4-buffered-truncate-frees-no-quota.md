@@ -6,7 +6,8 @@
 
 **Cause.** A change that may not fit committed only those batches of other files that need space. The truncate stayed buffered.
 
-**Fix.** If the estimate of the quota is exceeded, and the change creates a file or takes one past its committed block count, the other files' truncates are committed first too.
+**Open.** If the estimate of the quota was exceeded, and the change created a file or took one past its committed block count, 31829f9 committed the other files' truncates first too.
+That caused the loss [round2](bug-round2-rewrite-emptied-at-quota.md), and was undone.
 
 **Rejected.**
 
@@ -14,7 +15,4 @@
 - Committing truncates whenever space is low would separate the `O_TRUNC` of each of two concurrent rewrites from its write, which is then refused above the quota. Reasoned only.
 - My first version waited for every commit of another file, and so for a refused write's delay of 1 s.
 
-**Cost.** While one file grows near the quota, another's `O_TRUNC` can be committed alone, as on a default mount. Other clients then see that file empty, and its next write can get `ENOSPC`.
-The decision takes one lookup of the size, only if another file has a buffered truncate and no buffered data.
-
-**Tests.** `TestBufferedTruncateFreesQuota`, whose three cases failed before, `TestInterleavedRewritesSucceedAboveQuota` and `TestWriteDoesNotWaitForRefusedWriteOfOtherFile`.
+**Test.** The three cases of `TestBufferedTruncateFreesQuota` are expected to fail.

@@ -144,7 +144,7 @@ func (b *writeBuffer) countChange(ctx context.Context, change content.Change) (s
 		blockCount = 0
 	}
 	space = newSpaceUse(blockCount, size, newSize)
-	return space, b.volume.countSpace(ctx, b.id, change, space) || isImmediateCommit(ctx)
+	return space, b.volume.countSpace(ctx, b.id, space) || isImmediateCommit(ctx)
 }
 
 // CountExtension precedes a change that bypasses the buffers, and can extend a file from size to newSize. finish follows it.
@@ -152,9 +152,8 @@ func (v *Volume) CountExtension(ctx context.Context, id format.FileID, size, new
 	if !v.isWriteBack {
 		return func() {}
 	}
-	length := int64(min(newSize, format.MaxFileSize))
-	space := newSpaceUse(0, int64(min(size, format.MaxFileSize)), length)
-	v.countSpace(ctx, id, content.NewTruncate(length), space)
+	space := newSpaceUse(0, int64(min(size, format.MaxFileSize)), int64(min(newSize, format.MaxFileSize)))
+	v.countSpace(ctx, id, space)
 	return func() { v.finishSpace(space) }
 }
 
@@ -164,29 +163,28 @@ func (v *Volume) countCreation(ctx context.Context, inode namespace.NewInode) (f
 		return func() {}
 	}
 	space := spaceUse{blockCount: uint64(len(inode.Data))/format.BlockSize + 1}
-	v.countSpace(ctx, format.FileID{}, content.Change{}, space)
+	v.countSpace(ctx, format.FileID{}, space)
 	return func() { v.finishSpace(space) }
 }
 
 // countSpace adds a change of file id to the counters, and reports whether it may not fit. It has then called
 // commitOtherFiles. id is zero for a creation. finishSpace or cancelSpace follows.
-func (v *Volume) countSpace(ctx context.Context, id format.FileID, change content.Change, space spaceUse) (isSpaceLow bool) {
+func (v *Volume) countSpace(ctx context.Context, id format.FileID, space spaceUse) (isSpaceLow bool) {
 	v.addedBlocks.Add(space.blockCount)
 	v.addedHoleBlocks.Add(space.holeBlockCount)
 	if space == (spaceUse{}) || !v.isSpaceLow() {
 		return false
 	}
-	v.commitOtherFiles(ctx, id, change)
+	v.commitOtherFiles(ctx, id)
 	return true
 }
 
 // commitOtherFiles precedes a change that may not fit. It commits the buffered changes that need space, so that change
-// does not take it. If change needs quota, it also commits the truncates, which can free some.
-func (v *Volume) commitOtherFiles(ctx context.Context, id format.FileID, change content.Change) {
-	needsQuota := sync.OnceValue(func() bool { return v.isQuotaExceeded() && v.mayRaiseUsage(ctx, id, change) })
+// does not take it. A truncate alone stays buffered, because the write of a rewrite needs the quota that it would free.
+func (v *Volume) commitOtherFiles(ctx context.Context, id format.FileID) {
 	var commits sync.WaitGroup
 	for _, buffer := range v.listBuffers() {
-		if buffer.id != id && (buffer.needsSpace() || buffer.uncommittedChangeCount.Load() != 0 && needsQuota()) {
+		if buffer.id != id && buffer.needsSpace() {
 			commits.Go(func() { _ = buffer.waitForCommit(ctx) }) // If ctx has ended, the change fails too.
 		}
 	}
@@ -198,20 +196,6 @@ func (b *writeBuffer) needsSpace() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.uncommittedSpace.Load() != 0
-}
-
-// mayRaiseUsage reports whether a file may have more blocks after its buffered changes and change than it has committed.
-func (v *Volume) mayRaiseUsage(ctx context.Context, id format.FileID, change content.Change) bool {
-	if id == (format.FileID{}) {
-		return true
-	}
-	pending, release, err := v.holdPending(ctx, id)
-	if err != nil {
-		return true
-	}
-	defer release()
-	info, err := v.StatContent(ctx, id)
-	return err != nil || getSizeAfter(change, pending.batch.Overlay(nil, 0, info.Size))/format.BlockSize > info.Size/format.BlockSize
 }
 
 // finishSpace follows the commit or the loss of changes.
@@ -238,8 +222,4 @@ func (v *Volume) isSpaceLow() bool {
 
 func (v *Volume) isCapacityExceeded() bool {
 	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool { return !limit.countsHoles && limit.isExceeded() })
-}
-
-func (v *Volume) isQuotaExceeded() bool {
-	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool { return limit.countsHoles && limit.isExceeded() })
 }

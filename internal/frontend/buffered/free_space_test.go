@@ -280,7 +280,44 @@ func TestBufferedTruncateFreesQuota(t *testing.T) {
 				defer other.Close()
 				f.setQuota(limitBlocks)
 				require.NoError(f, other.Apply(f.Context(), content.NewTruncate(0)))
-				require.NoError(f, errors.Join(call(f), f.file.Sync(f.Context())))
+				err := call(f)
+				require.NoError(f, f.file.Sync(f.Context()))
+				if err != nil {
+					require.ErrorIs(f, err, errcode.NoSpace)
+				}
+				knownbug.ExpectFailure(f, "batch4", func(t require.TestingT) { require.NoError(t, err) })
+			})
+		})
+	}
+}
+
+func TestGrowthOfOtherFileDoesNotSplitRewrite(t *testing.T) {
+	const size = 10 * format.BlockSize
+	for name, call := range map[string]func(*fixture, *File) error{
+		"write": func(f *fixture, other *File) error {
+			return other.Apply(f.Context(), content.NewAppend(f.drawBytes(size)))
+		},
+		"truncate": func(f *fixture, other *File) error {
+			defer f.volume.CountExtension(f.Context(), other.id, 0, size)()
+			return f.volume.Truncate(f.Context(), other.id, size)
+		},
+		"creation": func(f *fixture, _ *File) error {
+			_, err := f.volume.Create(f.Context(), format.RootID, "new", namespace.NewInode{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				other := f.createOtherFile(nil)
+				defer other.Close()
+				f.apply(content.NewAppend(f.drawBytes(size)))
+				require.NoError(f, f.file.Sync(f.Context()))
+				f.setQuota(1)
+				f.apply(content.NewTruncate(0))
+				require.ErrorIs(f, call(f, other), errcode.NoSpace)
+				data := f.drawBytes(size)
+				f.apply(content.NewWrite(data, 0))
+				f.requireCommitted(data)
 			})
 		})
 	}

@@ -55,8 +55,6 @@ type writeBuffer struct {
 	history content.WriteHistory
 	// uncommittedSpace counts the blocks and holes of pending, and of the batch that is being committed.
 	uncommittedSpace atomic.Uint64
-	// uncommittedChangeCount counts the changes of the same two batches.
-	uncommittedChangeCount atomic.Int64
 
 	mutex   sync.Mutex
 	pending pendingChanges
@@ -127,7 +125,7 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 			return nil
 		}
 		if errors.Is(err, errSpaceLow) {
-			b.volume.commitOtherFiles(ctx, b.id, change)
+			b.volume.commitOtherFiles(ctx, b.id)
 			return b.commitWithPending(ctx, writer, change, space)
 		}
 		if err == nil {
@@ -177,7 +175,6 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, space spaceUs
 		}
 		b.timer.Reset(maxBatchAge)
 	}
-	b.uncommittedChangeCount.Add(1)
 	b.uncommittedSpace.Add(space.blockCount + space.holeBlockCount)
 	space = spaceUse{b.pending.space.blockCount + space.blockCount, b.pending.space.holeBlockCount + space.holeBlockCount}
 	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + change.GetBlockCount(), space, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
@@ -290,7 +287,6 @@ func (b *writeBuffer) finishCommit(writers []uint64, err error) {
 
 // releaseBlocks follows the commit or the loss of a batch.
 func (b *writeBuffer) releaseBlocks(finished pendingChanges) {
-	b.uncommittedChangeCount.Add(-int64(len(finished.batch)))
 	b.uncommittedSpace.Add(-finished.space.blockCount - finished.space.holeBlockCount)
 	b.volume.finishSpace(finished.space)
 	b.volume.bufferedBlocks.Release(finished.blockCount)
