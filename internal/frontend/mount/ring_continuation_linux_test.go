@@ -30,6 +30,7 @@ func TestShortRingCalls(t *testing.T) {
 		"BatchPastEnd":         testRingBatchPastEnd,
 		"SynchronousRereads":   testSynchronousRereadsAreServed,
 		"RestAfterAppend":      testRingReadsRestAfterAppend,
+		"RestAfterPolls":       testRingReadsRestAfterPolls,
 		"LargeWrite":           testRingWriteKeepsOrderOfParts,
 		"WriteAtStaleSize":     testRingWriteAtStaleSize,
 		"CurrentOffset":        testRingCallsAtCurrentOffset,
@@ -177,6 +178,32 @@ func testRingReadsRestAfterAppend(f *fixture) {
 		require.NoError(f, err)
 		require.Equal(f, record, string(buffer[offset:][:byteCount]))
 	}
+}
+
+// The last read has the offset and size of a continuation of each poll. Only the first poll has outdated bytes.
+func testRingReadsRestAfterPolls(f *fixture) {
+	const size, record = 100, "record"
+	a, b := f.openOnBothMounts("file")
+	read, buffer := newRingCall(ringReadOpcode), make([]byte, 4096)
+	for _, value := range []byte("abb") {
+		_, err := b.WriteAt([]byte(repeatByte(value, size)), 0)
+		require.NoError(f, err)
+		f.statPath(a.Name())
+		byteCount, err := read(int(a.Fd()), buffer, 0)
+		require.NoError(f, err)
+		require.Equal(f, size, byteCount)
+	}
+	_, err := b.WriteAt([]byte(record), size)
+	require.NoError(f, err)
+	f.statPath(a.Name())
+	byteCount, err := read(int(a.Fd()), buffer[size:], size)
+	if err == nil {
+		require.Equal(f, record, string(buffer[size:][:byteCount]))
+	} else {
+		require.ErrorIs(f, err, unix.EINTR)
+	}
+	// A kernel that sends a request for each continuation leaves no record of a poll.
+	knownbug.ExpectIntermittentFailure(f, "round1", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func testRingWriteKeepsOrderOfParts(f *fixture) {
