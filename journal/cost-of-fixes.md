@@ -22,3 +22,6 @@ Two later comparisons used the same method, with `mixed` for 20 s and the two sh
 
 The medians of `mixed` are 0.91 and 1.00 of the release's, and those of `shared-log` 1.02 and 0.93. The first run of each comparison, which is always the release's, is slow; without those pairs,
 `mixed` is at 0.86 to 1.00 and `shared-log` at 0.90 to 0.98. So the fixes, which include the transfer windows, the hedging and the changes to combining, probably cost up to a tenth.
+
+A comparison of f9dde7b is inconclusive, because the vCPUs waited 236 to 993 s per run of about a minute. `mixed` made 3,259 / 6,696 / 7,886 against the release's 5,043 / 3,995 / 14,090, and
+`shared-log` 9,649 / 18,402 / 36,868 against 9,853 / 7,271 / 21,869. No run had an error or a wrong answer. In the quietest pair, the messages and bytes per operation were within 2% of the release's.

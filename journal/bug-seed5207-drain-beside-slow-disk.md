@@ -1,0 +1,9 @@
+# seed5207: calls stall during a drain beside a slow disk (open)
+
+**Found by** seed 5207 of `TestSeedsWithLastingFaults`. One of three storage servers took 3 s per sync, another was drained, and two links to metadata servers were faulty.
+
+**Symptom.** A call exceeded the simulation's 15 s in 162 of 200 runs, and took up to 41 s. None failed, and the histories were correct. ac7e55d fails the seed too.
+
+**Cause.** Not investigated, and no fix was tried.
+
+**Test.** `TestCallsDoNotStallDuringDrainBesideSlowDisk` is expected to fail.
