@@ -92,6 +92,12 @@ func TestRcloneSucceedsWhereNothingWouldBeLost(t *testing.T) {
 		s.describeForRclone("/job")
 		expectSuccess(s.sendAsRclone("DELETE", "/job")) // This is rclone deletefile.
 
+		for _, status := range []int{http.StatusCreated, http.StatusNoContent} { // This is round5.
+			s.requireStatus(status, "PUT", "/repeated", "TODO", "User-Agent", rcloneAgent)
+			s.describeOnOtherConnection("/repeated")
+		}
+		expectSuccess(s.sendAsRclone("DELETE", "/repeated"))
+
 		s.requireStatus(http.StatusCreated, "MKCOL", "/links", "")
 		require.NoError(t, s.volume.Symlink(s.Context(), "/", "/links/root"))
 		expectSuccess(s.sendAsRclone("PUT", "/links/root/new"))

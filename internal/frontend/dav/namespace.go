@@ -59,6 +59,7 @@ func (e *exchange) serveDelete() error {
 	if err := e.changeIfUnchanged(e.removeResource); err != nil {
 		return err
 	}
+	e.removeUploadRecords(e.path)
 	if err := e.removeLocksBelow(e.path, true); err != nil {
 		return err
 	}
@@ -160,7 +161,9 @@ func (e *exchange) serveCopyOrMove() error {
 	if err != nil {
 		return translateCreationError(err)
 	}
+	e.removeUploadRecords(e.destination)
 	if isMove {
+		e.removeUploadRecords(e.path)
 		if err := e.removeLocksBelow(e.path, true); err != nil {
 			return err
 		}

@@ -18,18 +18,36 @@ type failedUploads struct {
 	mutex  sync.Mutex
 	lastID uint64
 	byPath map[string][]uint64
+	// finishedIDs has, as keys, the IDs of the PUTs that have failed.
+	finishedIDs sync.Map
 }
 
-func (f *failedUploads) addUpload(name string) (remove func()) {
+func (f *failedUploads) addUpload(name string) (id uint64, remove func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.byPath == nil {
 		f.byPath = map[string][]uint64{}
 	}
 	f.lastID++
-	id := f.lastID
+	id = f.lastID
 	f.byPath[name] = append(f.byPath[name], id)
-	return func() { f.removeFirstMatch(name, func(other uint64) bool { return other == id }) }
+	return id, func() { f.removeUpload(name, id) }
+}
+
+func (f *failedUploads) removeUpload(name string, id uint64) {
+	f.removeFirstMatch(name, func(other uint64) bool { return other == id })
+	f.finishedIDs.Delete(id)
+}
+
+// expireFailures removes the finished failures of name after verificationTimeout. Until then, their DELETE can arrive.
+func (f *failedUploads) expireFailures(name string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, id := range f.byPath[name] {
+		if _, isFinished := f.finishedIDs.LoadAndDelete(id); isFinished {
+			time.AfterFunc(verificationTimeout, func() { f.removeUpload(name, id) })
+		}
+	}
 }
 
 func (f *failedUploads) removeFirstMatch(name string, matches func(id uint64) bool) (isRemoved bool) {
@@ -50,13 +68,15 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 	if !e.isFromRclone() {
 		return put()
 	}
-	remove := e.failedUploads.addUpload(e.path)
+	id, remove := e.failedUploads.addUpload(e.path)
 	describeBody := e.hashBody()
 	err := put()
 	if err == nil && e.ctx.Err() == nil {
 		e.recordUpload(describeBody())
 		remove()
+		e.failedUploads.expireFailures(e.path)
 	} else {
+		e.failedUploads.finishedIDs.Store(id, nil)
 		time.AfterFunc(failedUploadLifetime, remove)
 	}
 	return err

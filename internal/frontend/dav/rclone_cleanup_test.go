@@ -37,3 +37,16 @@ func TestRcloneCleanupKeepsOldFile(t *testing.T) {
 		s.requireStatus(http.StatusNotFound, "DELETE", "/brief", "", "User-Agent", rcloneAgent)
 	})
 }
+
+func TestSuccessfulUploadExpiresEarlierFailure(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for _, path := range []string{"/early", "/late"} {
+			require.Equal(s, http.StatusBadRequest, <-s.startRequest("PUT", path, iotest.ErrReader(io.ErrUnexpectedEOF), "User-Agent", rcloneAgent))
+			s.requireStatus(http.StatusCreated, "PUT", path, "new", "User-Agent", rcloneAgent)
+		}
+		time.Sleep(time.Second) // The cleanup of the failure must not remove another rclone's upload.
+		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/early"))
+		time.Sleep(verificationTimeout)
+		require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/late"))
+	})
+}

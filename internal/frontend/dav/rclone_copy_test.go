@@ -2,6 +2,7 @@ package dav
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,5 +58,33 @@ func TestRcloneKeepsCopyOfAChangedSource(t *testing.T) {
 		}
 		contents := s.readIfExists("/backup")
 		knownbug.ExpectFailure(t, "remote3", func(t require.TestingT) { require.Contains(t, []string{"old", "TODO", "TODO comment"}, contents) })
+	})
+}
+
+func TestRcloneWithoutChecksumsVerifiesNoCopyAgainstALaterWrite(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
+		require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/unhashed", omitChecksumsHeader, "1"))
+		s.appendOutsideWebDAV("/unhashed", " comment")
+		body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/unhashed", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
+		if !strings.Contains(body, "getcontentlength>4<") {
+			s.sendAsRclone("DELETE", "/unhashed", omitChecksumsHeader, "1")
+		}
+		contents := s.readIfExists("/unhashed")
+		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
+	})
+}
+
+func TestRcloneDeletesUploadThatItHasReplaced(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/source", "replacement")
+		for _, method := range []string{"COPY", "MOVE"} {
+			path := "/" + method
+			s.requireStatus(http.StatusCreated, "PUT", path, "old", "User-Agent", rcloneAgent)
+			require.True(s, s.verifyAsRclone(path, "old"))
+			require.Equal(s, http.StatusNoContent, s.sendAsRclone(method, "/source", "Destination", path))
+			require.True(s, s.verifyAsRclone(path, "replacement"))
+			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", path))
+		}
 	})
 }

@@ -84,7 +84,25 @@ func (e *exchange) recordUpload(version *uploadedVersion) {
 }
 
 func (e *exchange) refuseNextDeletion() {
-	time.AfterFunc(failedUploadLifetime, e.failedUploads.addUpload(e.path))
+	_, remove := e.failedUploads.addUpload(e.path)
+	time.AfterFunc(failedUploadLifetime, remove)
+}
+
+// removeUploadRecords ends the records at and below name, which rclone has removed or replaced. An upload without a
+// lookup stays on record, because its verification is still to come.
+func (e *exchange) removeUploadRecords(name string) {
+	if !e.isFromRclone() {
+		return
+	}
+	paths := []string{name}
+	if strings.HasSuffix(e.request.URL.Path, "/") { // rclone ends the path of a directory in a slash.
+		paths = e.unverifiedUploads.Keys()
+	}
+	for _, path := range paths {
+		if upload, isFound := e.unverifiedUploads.Peek(path); isFound && upload.hasLookup.Load() && strings.HasPrefix(path+"/", name+"/") {
+			e.unverifiedUploads.Remove(path)
+		}
+	}
 }
 
 // isUploadVerification reports whether this PROPFIND is the one that gets the uploaded version of e.path.
@@ -99,6 +117,7 @@ func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (s
 	if !isFound || !e.isFromRclone() || !info.Mode().IsRegular() || !upload.canAwaitVerification() {
 		return e.describeResource(e.path, info, query)
 	}
+	upload.hasLookup.Store(true)
 	if e.isUploadVerification() && !upload.isReported.Swap(true) {
 		e.uploaded = upload
 		return e.describeResource(e.path, info, query)
