@@ -9,3 +9,8 @@
 **Cost.** A client can have 1,024 operations in flight per shard instead of in total.
 
 **Test.** `TestExhaustedShardLeavesSlotsOfOthers`.
+
+## raft4-names: the shard of the volume's names (open)
+
+The bug's script, with `--control`, was inconclusive in 3 of 6 runs. In such a run the shard without a quorum holds the volume's names, and every SDK append to an open file fails in `GetInode`.
+3236469 passed 12 of 12 runs. `File.prepareMutation` now reads the mode before each change, to clear a set-ID bit that another client has set. No fix was tried, and the mount was not tested. `TestOpenFileIsWritableWhileNameShardHasNoQuorum` is expected to fail.
