@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // mutateFile opens or creates the file at l for mutate. It starts over if a conditional removal or rename takes
-// the file away before mutate has changed it.
+// the file away before mutate has changed it. A failure after a creation is also an OutcomeUnknown error: the
+// new file must stay, because another client can have opened it.
 func (l location) mutateFile(ctx context.Context, mutate func(*blindfs.File) error) error {
 	checkedContext := content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
 		info, err := l.volume.Stat(ctx, l.path)
@@ -20,14 +23,21 @@ func (l location) mutateFile(ctx context.Context, mutate func(*blindfs.File) err
 		}
 		return info.Sys().(*blindfs.Attributes).ID, nil
 	})
-	for {
-		file, err := l.volume.OpenFile(ctx, l.path, os.O_WRONLY|os.O_CREATE, 0o644)
-		if err != nil {
-			return err
+	for isCreated := false; ; {
+		file, err := l.volume.OpenFile(ctx, l.path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) {
+			file, err = l.volume.OpenFile(ctx, l.path, os.O_WRONLY|os.O_CREATE, 0o644)
+			isCreated = isCreated || err == nil
 		}
-		err = mutate(file.WithContext(checkedContext))
-		if file.Close(); !errors.Is(err, content.ErrNameChanged) {
-			return err
+		if err == nil {
+			err = mutate(file.WithContext(checkedContext))
+			if file.Close(); errors.Is(err, content.ErrNameChanged) {
+				continue
+			}
 		}
+		if err != nil && isCreated {
+			return errors.Join(err, errcode.New(errcode.OutcomeUnknown, "%s was created before the failure, and was not removed", l.path))
+		}
+		return err
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"io/fs"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -36,15 +34,25 @@ func TestAppendSurvivesConditionalRemovalAfterOpen(t *testing.T) {
 	})
 }
 
-func TestFailedMutationCreatesNoFile(t *testing.T) {
+func TestFailedMutationReportsCreatedFile(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
+		ctx := t.Context()
+		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
 		require.NoError(t, err)
-		require.Error(t, location{volume: volume, path: "/log"}.mutateFile(t.Context(), func(file *blindfs.File) error {
-			_, err := file.WriteAt([]byte("record"), 1<<60) // This exceeds the largest size.
-			return err
-		}))
-		_, err = volume.Stat(t.Context(), "/log")
-		knownbug.ExpectFailure(t, "doc6", func(t require.TestingT) { require.ErrorIs(t, err, fs.ErrNotExist) })
+		writeBeyondLimit := func(path string) error {
+			return location{volume: volume, path: path}.mutateFile(ctx, func(file *blindfs.File) error {
+				_, err := file.WriteAt([]byte("record"), blindfs.MaxFileSize)
+				return err
+			})
+		}
+		require.NoError(t, volume.Symlink(ctx, "target", "/dangling"))
+		for _, path := range []string{"/log", "/dangling"} {
+			err := writeBeyondLimit(path)
+			require.ErrorIs(t, err, blindfs.ErrTooLarge)
+			require.Equal(t, exitOutcomeUnknown, getExitCode(err))
+			require.ErrorContains(t, err, path+" was created")
+			require.Equal(t, exitUsage, getExitCode(writeBeyondLimit(path)), "%s exists, so the failure has no effect", path)
+		}
+		require.Equal(t, exitNotFound, getExitCode(writeBeyondLimit("/absent/log")))
 	})
 }
