@@ -33,6 +33,7 @@ func TestScripts(t *testing.T) {
 	require.NoError(t, err)
 	cluster := devclustertest.Start(t, devcluster.Options{Executable: executable})
 	administrator := devclustertest.Dial(t, cluster)
+	portDirectory := t.TempDir() // The scripts share it, so that none takes a port of another's stopped cluster.
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
@@ -45,7 +46,9 @@ func TestScripts(t *testing.T) {
 			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, "cache"))
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			env.Defer(func() { killCluster(filepath.Join(env.WorkDir, "cluster")) })
-			return errors.Join(file.Write(env.Getenv(config.EnvironmentVariable)), administrator.CreateVolume(t.Context(), file.Volume))
+			cacheDirectory := filepath.Join(env.WorkDir, "cache", "blindfs")
+			return errors.Join(os.MkdirAll(cacheDirectory, 0o700), os.Symlink(portDirectory, filepath.Join(cacheDirectory, "dev-ports")),
+				file.Write(env.Getenv(config.EnvironmentVariable)), administrator.CreateVolume(t.Context(), file.Volume))
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"expect-exit":        expectExitCode,

@@ -110,6 +110,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := c.update(func() error { return c.createOrCheck(&ports) }); err != nil {
 		return nil, err
 	}
+	c.recordPorts()
 	return c, c.startAll(ctx)
 }
 
@@ -195,6 +196,7 @@ func (c *Cluster) addNode(ctx context.Context, create func(string, deployment.No
 	if err != nil {
 		return Node{}, err
 	}
+	c.recordPorts()
 	if err := c.Restart(ctx, node.ID); err != nil {
 		return Node{}, err
 	}

@@ -14,6 +14,9 @@ const (
 	portCount = 32768 - firstPort
 )
 
+// sharedHost is the address of all clusters that have none of their own.
+const sharedHost = "127.0.0.1"
+
 // chooseHost returns the loopback address for new nodes. Attached clusters run side by side, and one
 // could take the port of another's node while that is down, so each gets its own address where the
 // system routes all of 127.0.0.0/8.
@@ -21,7 +24,7 @@ func (c *Cluster) chooseHost() string {
 	if c.options.Attached && runtime.GOOS == "linux" {
 		return fmt.Sprintf("127.%d.%d.1", 1+rand.N(254), rand.N(256))
 	}
-	return "127.0.0.1"
+	return sharedHost
 }
 
 // portReservations keeps other clusters from choosing a port before its node has bound it. Each is a UDP socket
@@ -34,7 +37,7 @@ func (r *portReservations) release() {
 	}
 }
 
-// findFreeAddresses reserves count random addresses on host that are neither bound nor used by nodes.
+// findFreeAddresses reserves count random addresses on host that are neither bound, nor used by nodes or by another cluster.
 func (r *portReservations) findFreeAddresses(host string, count int, nodes []Node) (addresses []string, err error) {
 	isTaken := map[string]bool{}
 	for _, node := range nodes {
@@ -50,6 +53,11 @@ func (r *portReservations) findFreeAddresses(host string, count int, nodes []Nod
 			continue
 		}
 		*r = append(*r, socket)
+		// An owner records a port before it releases the reservation, so this check must follow the reservation.
+		if hasOwner(address) {
+			err = fmt.Errorf("%s belongs to the cluster at %s", address, getOwnerLinkPath(address))
+			continue
+		}
 		var listener net.Listener
 		if listener, err = net.Listen("tcp", address); err != nil {
 			continue
