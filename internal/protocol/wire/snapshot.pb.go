@@ -86,7 +86,7 @@ type SnapshotInfo struct {
 	// IDs increase, and are never reused in a cluster.
 	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The leader's clock.
+	// The leader's clock while every shard was frozen. Below feature level 2 and in a pending record, it is that of the begin command.
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// That of the CreateSnapshotRequest.
 	Token uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
@@ -1068,7 +1068,9 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_ReleaseHold
 	//	*SnapshotCommand_SetSchedule
 	//	*SnapshotCommand_EndDeletion
-	Command       isSnapshotCommand_Command `protobuf_oneof:"command"`
+	Command isSnapshotCommand_Command `protobuf_oneof:"command"`
+	// With publish, from feature level 2 on: it replaces the snapshot's time_ns.
+	FreezeTimeNs  int64 `protobuf:"varint,70,opt,name=freeze_time_ns,json=freezeTimeNs,proto3" json:"freeze_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1191,13 @@ func (x *SnapshotCommand) GetEndDeletion() *EndDeletionRequest {
 		}
 	}
 	return nil
+}
+
+func (x *SnapshotCommand) GetFreezeTimeNs() int64 {
+	if x != nil {
+		return x.FreezeTimeNs
+	}
+	return 0
 }
 
 type isSnapshotCommand_Command interface {
@@ -1443,7 +1452,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
 	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xd6\x03\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xfc\x03\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1454,7 +1463,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"place_hold\x18\x06 \x01(\v2\x19.blindfs.PlaceHoldRequestH\x00R\tplaceHold\x12@\n" +
 	"\frelease_hold\x18\a \x01(\v2\x1b.blindfs.ReleaseHoldRequestH\x00R\vreleaseHold\x12>\n" +
 	"\fset_schedule\x18\b \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\vsetSchedule\x12@\n" +
-	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletionB\t\n" +
+	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletion\x12$\n" +
+	"\x0efreeze_time_ns\x18F \x01(\x03R\ffreezeTimeNsB\t\n" +
 	"\acommand\"\xc0\x01\n" +
 	"\fSnapshotStep\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

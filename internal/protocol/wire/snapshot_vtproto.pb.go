@@ -906,6 +906,13 @@ func (m *SnapshotCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FreezeTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreezeTimeNs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1518,6 +1525,9 @@ func (m *SnapshotCommand) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Command.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.FreezeTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreezeTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4015,6 +4025,25 @@ func (m *SnapshotCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &SnapshotCommand_EndDeletion{EndDeletion: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeTimeNs", wireType)
+			}
+			m.FreezeTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreezeTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

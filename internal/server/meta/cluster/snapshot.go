@@ -88,11 +88,12 @@ func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 
 // applySnapshotCommand returns the snapshot that the command concerns, if any.
 func applySnapshotCommand(tx *auditWriter, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
+	freezeTimeNs := command.FreezeTimeNs
 	switch command := command.Command.(type) {
 	case *wire.SnapshotCommand_Begin:
 		return applyBeginSnapshot(tx, command.Begin)
 	case *wire.SnapshotCommand_Publish:
-		return applyPublishSnapshot(tx, command.Publish)
+		return applyPublishSnapshot(tx, command.Publish, freezeTimeNs)
 	case *wire.SnapshotCommand_Discard:
 		if pending := findPendingSnapshot(tx, command.Discard); pending != nil {
 			discardSnapshot(tx, pending.Volume, pending.Info)
@@ -160,7 +161,7 @@ func checkPublishable(reader kv.Reader, pending *wire.PendingSnapshot) (duplicat
 	return nil, nil
 }
 
-func applyPublishSnapshot(tx *auditWriter, id uint64) (*wire.SnapshotInfo, error) {
+func applyPublishSnapshot(tx *auditWriter, id uint64, freezeTimeNs int64) (*wire.SnapshotInfo, error) {
 	pending := findPendingSnapshot(tx, id)
 	if pending == nil || pending.Discarded {
 		return nil, errcode.New(errcode.Unavailable, "snapshot %d was discarded during its creation", id)
@@ -170,6 +171,7 @@ func applyPublishSnapshot(tx *auditWriter, id uint64) (*wire.SnapshotInfo, error
 		return duplicate, err
 	}
 	tx.Delete(encodeIDKey(prefixPendingSnapshot, id))
+	pending.Info.TimeNs = cmp.Or(freezeTimeNs, pending.Info.TimeNs)
 	storeSnapshot(tx, pending.Volume, pending.Info)
 	snapshotCount.add(tx, 1)
 	if pending.Info.IntervalSeconds == 0 || tx.serviceTime != 0 { // Below feature level 2, schedules are not audited.

@@ -25,7 +25,7 @@ const (
 	creationTimeout = 10 * time.Second
 	// creationAttemptTimeout is a call's default timeout, because an attempt takes four commits in a row, however slow the disks are.
 	creationAttemptTimeout = 30 * time.Second
-	// freezeWaitTimeout limits the probe and the freeze, and so the time by which a snapshot's contents follow its TimeNs.
+	// freezeWaitTimeout limits the probe and the freeze, and so, below feature level 2, the time by which a snapshot's contents follow its TimeNs.
 	freezeWaitTimeout = 10 * time.Second
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
 	maxSnapshotJobs = 8
@@ -65,13 +65,20 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 		pending.Info.ShardCount = shardCount
 	}
 	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
+	var freezeTimeNs int64
 	if err == nil {
 		s.activeSnapshotIDs[volume%creationLockCount].Store(info.Id)
 		defer s.activeSnapshotIDs[volume%creationLockCount].Store(0)
-		err = s.cutSnapshot(ctx, volume, info.Id, shardCount)
+		freezeTimeNs, err = s.cutSnapshot(ctx, volume, info.Id, shardCount)
 	}
 	if err == nil && pending.Session == 0 {
-		info, err = s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}})
+		command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}}
+		if s.features.HasLevel(format.FeatureLevel2) {
+			command.FreezeTimeNs = freezeTimeNs
+		}
+		info, err = s.proposeSnapshotCommand(ctx, caller, command)
+	} else if err == nil {
+		info.TimeNs = freezeTimeNs
 	}
 	if err != nil && ctx.Err() != nil {
 		return nil, errcode.New(errcode.Unavailable, "create a snapshot of volume %016x: %v", volume, err)
@@ -79,14 +86,15 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	return info, err
 }
 
-func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount uint32) error {
+// cutSnapshot returns a time between the last freeze and the first cut, at which the volume had exactly the snapshot's contents.
+func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount uint32) (freezeTimeNs int64, err error) {
 	freezeCtx, cancel := context.WithTimeout(ctx, freezeWaitTimeout)
 	defer cancel()
 	// The probe keeps a shard without a leader from freezing the others.
 	for _, action := range []wire.SnapshotStep_Action{wire.SnapshotStep_PROBE, wire.SnapshotStep_FREEZE, wire.SnapshotStep_CUT} {
 		stepCtx := freezeCtx
 		if action == wire.SnapshotStep_CUT {
-			stepCtx = ctx
+			stepCtx, freezeTimeNs = ctx, s.config.WallClock().UnixNano()
 		}
 		if _, err := s.stepShards(stepCtx, volume, id, action); err != nil {
 			_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
@@ -95,7 +103,7 @@ func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount
 			} else if stepCtx.Err() != nil {
 				err = errcode.New(errcode.Unavailable, "step %v of snapshot %d: %v", action, id, err)
 			}
-			return err
+			return 0, err
 		}
 	}
 	// A deposed coordinator may not know of an added shard that already has files.
@@ -104,7 +112,7 @@ func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount
 		_ = s.proposeDiscard(ctx, id)
 		err = errcode.New(errcode.Unavailable, "a shard was added during the cut of snapshot %d", id)
 	}
-	return err
+	return freezeTimeNs, err
 }
 
 func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
