@@ -102,6 +102,8 @@ type creation struct {
 	sessionID uint64
 	// keyEpoch is at most that of the attempt's contents.
 	keyEpoch uint32
+	// isFromSpare is set if the attempt has taken a spare file.
+	isFromSpare bool
 }
 
 // errCreatorReplaced means that the session that committed the contents of a new file has ended, so
@@ -128,7 +130,7 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 
 // prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
 func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, error) {
-	c.id, c.keyEpoch = t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
+	c.id, c.keyEpoch, c.isFromSpare = t.volume.Client.NewFileID(), t.volume.Keys().Epoch(), false
 	if !c.inode.Mode.IsRegular() {
 		return content.Info{}, nil
 	}
@@ -140,7 +142,7 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 	}
 	if len(c.inode.Data) == 0 {
 		if spare, ok := t.takeSpareFile(c.sessionID, c.keyEpoch); ok {
-			c.id = spare.id
+			c.id, c.isFromSpare = spare.id, true
 			t.resumeContentsLease(c.id)
 			return spare.contents, nil
 		}
@@ -183,6 +185,11 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 			Type:             getInodeType(mode),
 			SealedAttributes: sealVersioned(keys.File(c.id), seal.PurposeAttributes, 1, padded).Sealed,
 			HoldToken:        c.holdToken,
+		}
+		if c.isFromSpare {
+			if create.IsFromSpare, err = t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
+				return err
+			}
 		}
 		if c.name != nil {
 			create.SealedName = c.name.buildValue(keys, c.id).SealedName

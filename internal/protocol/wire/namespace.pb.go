@@ -95,6 +95,8 @@ type Inode struct {
 	// For a FILE, from feature level 2 on: its contents when it was last linked, renamed or restored. Contents that lack
 	// this version count as lost. Backups do not store it.
 	MinContents *ContentsVersion `protobuf:"bytes,70,opt,name=min_contents,json=minContents,proto3" json:"min_contents,omitempty"`
+	// ChangeNamespaceRequest.Create.is_from_spare. Backups do not store it.
+	IsFromSpare bool `protobuf:"varint,71,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -204,6 +206,13 @@ func (x *Inode) GetMinContents() *ContentsVersion {
 		return x.MinContents
 	}
 	return nil
+}
+
+func (x *Inode) GetIsFromSpare() bool {
+	if x != nil {
+		return x.IsFromSpare
+	}
+	return false
 }
 
 func (x *Inode) GetParent() []byte {
@@ -1832,7 +1841,8 @@ type NamedContents struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	File    []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	History *ContentsHistory       `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
-	// The contents are absent, or lack the version that the inode had before the read of history.
+	// The contents are absent, lack the version that the inode had before the read of history, or are those of a spare
+	// file from before a recovery.
 	IsDamaged     bool `protobuf:"varint,3,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1897,9 +1907,11 @@ type ChangeNamespaceRequest_Create struct {
 	Type             Inode_Type             `protobuf:"varint,2,opt,name=type,proto3,enum=blindfs.Inode_Type" json:"type,omitempty"`
 	SealedAttributes []byte                 `protobuf:"bytes,3,opt,name=sealed_attributes,json=sealedAttributes,proto3" json:"sealed_attributes,omitempty"`
 	// If absent, the inode has no name, and the session holds it under hold_token.
-	Key           *EntryKey `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	SealedName    []byte    `protobuf:"bytes,5,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
-	HoldToken     uint64    `protobuf:"fixed64,6,opt,name=hold_token,json=holdToken,proto3" json:"hold_token,omitempty"`
+	Key        *EntryKey `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	SealedName []byte    `protobuf:"bytes,5,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
+	HoldToken  uint64    `protobuf:"fixed64,6,opt,name=hold_token,json=holdToken,proto3" json:"hold_token,omitempty"`
+	// From feature level 2 on: the contents were committed in advance, so a recovery can keep them and lose every write.
+	IsFromSpare   bool `protobuf:"varint,70,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1974,6 +1986,13 @@ func (x *ChangeNamespaceRequest_Create) GetHoldToken() uint64 {
 		return x.HoldToken
 	}
 	return 0
+}
+
+func (x *ChangeNamespaceRequest_Create) GetIsFromSpare() bool {
+	if x != nil {
+		return x.IsFromSpare
+	}
+	return false
 }
 
 // Link adds a name to an inode that is not a directory.
@@ -2463,7 +2482,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8a\x05\n" +
+	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xae\x05\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -2478,7 +2497,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0ecreate_time_ns\x18\a \x01(\x03R\fcreateTimeNs\x12$\n" +
 	"\x0echange_time_ns\x18\b \x01(\x03R\fchangeTimeNs\x12!\n" +
 	"\fchange_index\x18\t \x01(\x04R\vchangeIndex\x12;\n" +
-	"\fmin_contents\x18F \x01(\v2\x18.blindfs.ContentsVersionR\vminContents\x12\x16\n" +
+	"\fmin_contents\x18F \x01(\v2\x18.blindfs.ContentsVersionR\vminContents\x12\"\n" +
+	"\ris_from_spare\x18G \x01(\bR\visFromSpare\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -2560,7 +2580,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xdf\f\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x83\r\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2578,7 +2598,7 @@ const file_namespace_proto_rawDesc = "" +
 	"conditions\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x12N\n" +
-	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\xd7\x01\n" +
+	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\xfb\x01\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -2587,7 +2607,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\vsealed_name\x18\x05 \x01(\fR\n" +
 	"sealedName\x12\x1d\n" +
 	"\n" +
-	"hold_token\x18\x06 \x01(\x06R\tholdToken\x1ap\n" +
+	"hold_token\x18\x06 \x01(\x06R\tholdToken\x12\"\n" +
+	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x1ap\n" +
 	"\x04Link\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x18\n" +

@@ -35,7 +35,7 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 func (t treeReader) exportInode(file []byte) *wire.InodeView {
 	view := &wire.InodeView{File: file, Inode: t.findInode(format.FileID(file)), ExtendedAttributes: t.findExtendedAttributes(format.FileID(file))}
 	if view.Inode != nil {
-		view.Inode.MinContents = nil
+		view.Inode.MinContents, view.Inode.IsFromSpare = nil, false
 	}
 	return view
 }

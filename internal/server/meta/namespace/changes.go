@@ -38,6 +38,7 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		ChangeIndex:  t.getChangeIndex(),
 		ModifyTimeNs: now,
 		Generation:   1,
+		IsFromSpare:  create.IsFromSpare,
 	}
 	// This bypasses the orphan queue, because the link or hold follows at once.
 	t.tx.Set(t.encodeKey(prefixInode, file), wire.MustMarshal(inode))

@@ -21,7 +21,7 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 		return nil, nil
 	}
 	volume, shard := format.VolumeID(request.Volume), s.getVolumeShard(request.Volume)
-	var minVersions []*wire.ContentsVersion
+	var inodes []*wire.Inode
 	for _, value := range []*wire.EntryValue{request.GetLink().GetValue(), request.GetRename().GetDestinationValue(), request.GetRename().GetSourceValue()} {
 		if value == nil {
 			continue
@@ -35,7 +35,7 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 			return nil, err
 		}
 		if inode.GetType() == wire.Inode_FILE {
-			files, minVersions = append(files, &wire.NamedContents{File: value.Child}), append(minVersions, inode.MinContents)
+			files, inodes = append(files, &wire.NamedContents{File: value.Child}), append(inodes, inode)
 		}
 	}
 	if err := s.ReadHistories(ctx, volume, files); err != nil {
@@ -43,9 +43,16 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 	}
 	// The state machine cannot compare them, because a concurrent link or rename can raise the inode's version above the history.
 	for index, named := range files {
-		named.IsDamaged = named.History.GetCurrent() == nil || !content.IncludesVersion(named.History, minVersions[index])
+		named.IsDamaged = named.History.GetCurrent() == nil || !content.IncludesVersion(named.History, inodes[index].MinContents) ||
+			mayHaveLostAllWrites(inodes[index], named.History)
 	}
 	return files, nil
+}
+
+// mayHaveLostAllWrites reports whether a recovery has left only the contents that were committed before the creation
+// of inode. No server can distinguish that from a file that was never written.
+func mayHaveLostAllWrites(inode *wire.Inode, history *wire.ContentsHistory) bool {
+	return inode.IsFromSpare && history.GetSpansRecovery() && history.GetCurrent().GetGeneration() == 1
 }
 
 // readRecentInode returns nil if the inode does not exist. A type never changes and MinContents never decreases, so the
@@ -94,7 +101,7 @@ func (t treeReader) checkReplacement(request *wire.ChangeNamespaceRequest, files
 	if target, _ := t.findEntry(key); target == nil || bytes.Equal(target.File, source) {
 		return nil
 	}
-	return errcode.New(errcode.DataMissing, "force-rejoin has lost contents of file %x, so it cannot replace another file; remove it, or move it to an unused name", files[damagedIndex].File)
+	return errcode.New(errcode.DataMissing, "force-rejoin may have lost contents of file %x, so it cannot replace another file; remove it, or move it to an unused name", files[damagedIndex].File)
 }
 
 // raiseMinContents follows a successful change. It keeps a version that is newer than the history, or lost.

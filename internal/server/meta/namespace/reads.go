@@ -33,7 +33,7 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 	if err != nil {
 		return nil, err
 	}
-	views[0].Inode.MinContents = nil // An incremental backup stores the view.
+	views[0].Inode.MinContents, views[0].Inode.IsFromSpare = nil, false // An incremental backup stores the view.
 	return views[0], nil
 }
 

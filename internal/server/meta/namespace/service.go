@@ -84,7 +84,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 			return nil, err
 		}
 	}
-	if len(request.RequiredGenerations) > 0 {
+	if len(request.RequiredGenerations) > 0 || request.GetCreate().GetIsFromSpare() {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
 			return nil, err
 		}
