@@ -91,6 +91,10 @@ func newRevokeAdministratorCommand(app *application) *cobra.Command {
 				return errcode.New(errcode.Unavailable, "%q is revoked, but the servers %q have not confirmed it; one that is running serves that certificate until it reaches the metadata servers",
 					name, response.UnconfirmedServers)
 			}
+			if len(response.UnconfirmedShards) > 0 {
+				return errcode.New(errcode.Unavailable, "%q is revoked, but its earlier changes can still commit in the shards %v; repeat the command once they accept writes",
+					name, response.UnconfirmedShards)
+			}
 			return nil
 		}),
 	}

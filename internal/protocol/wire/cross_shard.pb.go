@@ -35,7 +35,10 @@ type ShardQuery struct {
 	// Any replica may answer, even without a quorum.
 	AllowStale bool `protobuf:"varint,7,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	// Like inode_keys. They need feature level 2.
-	HistoryKeys   [][]byte `protobuf:"bytes,70,rep,name=history_keys,json=historyKeys,proto3" json:"history_keys,omitempty"`
+	HistoryKeys [][]byte `protobuf:"bytes,70,rep,name=history_keys,json=historyKeys,proto3" json:"history_keys,omitempty"`
+	// From feature level 2 on: the leader first commits a command without effect. Each command that was proposed
+	// earlier has then applied, or never will.
+	CommitBarrier bool `protobuf:"varint,71,opt,name=commit_barrier,json=commitBarrier,proto3" json:"commit_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +127,13 @@ func (x *ShardQuery) GetHistoryKeys() [][]byte {
 		return x.HistoryKeys
 	}
 	return nil
+}
+
+func (x *ShardQuery) GetCommitBarrier() bool {
+	if x != nil {
+		return x.CommitBarrier
+	}
+	return false
 }
 
 // ShardFacts is read from one state of a shard.
@@ -367,7 +377,7 @@ var File_cross_shard_proto protoreflect.FileDescriptor
 
 const file_cross_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\xb8\x02\n" +
+	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\xdf\x02\n" +
 	"\n" +
 	"ShardQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -379,7 +389,8 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\x14list_cloned_sessions\x18\x06 \x01(\bR\x12listClonedSessions\x12\x1f\n" +
 	"\vallow_stale\x18\a \x01(\bR\n" +
 	"allowStale\x12!\n" +
-	"\fhistory_keys\x18F \x03(\fR\vhistoryKeysB\x12\n" +
+	"\fhistory_keys\x18F \x03(\fR\vhistoryKeys\x12%\n" +
+	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrierB\x12\n" +
 	"\x10_snapshot_volume\"\xb5\x03\n" +
 	"\n" +
 	"ShardFacts\x12\x1f\n" +

@@ -49,6 +49,18 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitBarrier {
+		i--
+		if m.CommitBarrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.HistoryKeys) > 0 {
 		for iNdEx := len(m.HistoryKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.HistoryKeys[iNdEx])
@@ -401,6 +413,9 @@ func (m *ShardQuery) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CommitBarrier {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -730,6 +745,26 @@ func (m *ShardQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryKeys = append(m.HistoryKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitBarrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommitBarrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

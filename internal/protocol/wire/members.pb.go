@@ -871,9 +871,11 @@ type RevokeAdministratorResponse struct {
 	// No client has connected under the name since the cluster reached feature level 2.
 	IsUnknown bool `protobuf:"varint,2,opt,name=is_unknown,json=isUnknown,proto3" json:"is_unknown,omitempty"`
 	// With is_unknown: the names under which clients have connected, without the revoked ones.
-	KnownNames    []string `protobuf:"bytes,3,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownNames []string `protobuf:"bytes,3,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
+	// The shards that have committed no barrier. A change that the administrator had sent to one can still apply.
+	UnconfirmedShards []uint32 `protobuf:"varint,4,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RevokeAdministratorResponse) Reset() {
@@ -923,6 +925,13 @@ func (x *RevokeAdministratorResponse) GetIsUnknown() bool {
 func (x *RevokeAdministratorResponse) GetKnownNames() []string {
 	if x != nil {
 		return x.KnownNames
+	}
+	return nil
+}
+
+func (x *RevokeAdministratorResponse) GetUnconfirmedShards() []uint32 {
+	if x != nil {
+		return x.UnconfirmedShards
 	}
 	return nil
 }
@@ -1812,13 +1821,14 @@ const file_members_proto_rawDesc = "" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"0\n" +
 	"\x1aRecordAdministratorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x8e\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbd\x01\n" +
 	"\x1bRevokeAdministratorResponse\x12/\n" +
 	"\x13unconfirmed_servers\x18\x01 \x03(\tR\x12unconfirmedServers\x12\x1d\n" +
 	"\n" +
 	"is_unknown\x18\x02 \x01(\bR\tisUnknown\x12\x1f\n" +
 	"\vknown_names\x18\x03 \x03(\tR\n" +
-	"knownNames\"5\n" +
+	"knownNames\x12-\n" +
+	"\x12unconfirmed_shards\x18\x04 \x03(\rR\x11unconfirmedShards\"5\n" +
 	"\x12FindDevicesRequest\x12\x1f\n" +
 	"\vdevice_keys\x18\x01 \x03(\fR\n" +
 	"deviceKeys\"[\n" +

@@ -18,6 +18,7 @@ import (
 const maxLockWait = 2 * time.Second
 
 func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
+	accessVersion := s.gate.GetVersion()
 	key, err := lock.Validate(request)
 	if request.PreviousSession != 0 && !s.features.HasLevel(format.FeatureLevel1) {
 		err = errcode.New(errcode.UnsupportedVersion, "previous_session needs feature level %d", format.FeatureLevel1)
@@ -56,6 +57,10 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 		s.commitTasks.Go(func() {
 			for _, ended := range delays {
 				<-ended
+			}
+			if s.gate.GetVersion() != accessVersion { // The client sends the request again, through the gate.
+				reply(nil, errcode.New(errcode.Unavailable, "access rights changed while the lock request for file %x waited", request.File))
+				return
 			}
 			target.group.ProposeAsync(command, finish)
 		})

@@ -29,6 +29,11 @@ func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *w
 	if err != nil {
 		return nil, err
 	}
+	if query.CommitBarrier {
+		if _, err := proposeCommand[wire.Empty](ctx, target, kindFollowAccess, &wire.FollowAccessCommand{}); err != nil {
+			return nil, err
+		}
+	}
 	if query.AllowStale {
 		return target.readLocalFacts(query)
 	}

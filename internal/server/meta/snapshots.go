@@ -25,7 +25,10 @@ const (
 	thawLifetime       = 30 * time.Second
 )
 
-func (s *Server) handleStepSnapshot(ctx context.Context, _ rpc.Peer, step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
+func (s *Server) handleStepSnapshot(ctx context.Context, caller rpc.Peer, step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
+	if err := s.router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
 	target, err := s.parseShard(ctx, step.Shard)
 	if err != nil {
 		return nil, err

@@ -66,6 +66,9 @@ func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, 
 		return nil, err
 	}
 	response := &wire.RevokeAdministratorResponse{UnconfirmedServers: unconfirmed}
+	if response.UnconfirmedShards, err = s.commitBarriers(ctx); err != nil {
+		return nil, err
+	}
 	return response, s.group.ReadLocal(func(reader kv.Reader) error {
 		response.IsUnknown = s.features.HasLevel(format.FeatureLevel2) && reader.Get(encodeAdministratorKey(request.Name)) == nil
 		if response.IsUnknown {
