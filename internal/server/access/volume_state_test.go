@@ -1,6 +1,6 @@
 package access_test
 
-// These tests repeat the table of policy_test.go for deleted and restored volumes, and for a revoked administrator.
+// These tests repeat the table of policy_test.go for deleted, purged and restored volumes, and for a revoked administrator.
 
 import (
 	"bytes"
@@ -105,6 +105,34 @@ func TestEveryMethodEnforcesRoleInDeletedVolume(t *testing.T) {
 			}
 			p.assertLowestLevel(t, callers, expected)
 		}
+		assertRevokedAdministratorIsRefused(t, cluster, administrator, probes)
+	})
+}
+
+func TestEveryMethodEnforcesRoleInPurgedVolume(t *testing.T) {
+	exceptions := map[string]level{
+		wire.GetVolume.Name(): clusterAdministrator, wire.Get.Name(): clusterAdministrator, wire.ListInodes.Name(): clusterAdministrator,
+		wire.ListInvitations.Name(): clusterAdministrator, wire.CancelInvitations.Name(): clusterAdministrator, wire.AddMembers.Name(): clusterAdministrator,
+		wire.ListMembers.Name(): clusterAdministrator, wire.StageGrants.Name(): clusterAdministrator, wire.StartEpoch.Name(): clusterAdministrator,
+		// They change nothing, and must answer a resent request although no role remains.
+		wire.DeleteVolume.Name(): revoked, wire.EndDeletion.Name(): revoked,
+	}
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator := cluster.Dial("first", nil)
+		callers := connectCallers(t, cluster, administrator, volumeName, addTableMembers(cluster, administrator, volumeName))
+		probes := listVolumeProbes(t, administrator, volumeName)
+		for _, p := range probes[:len(probes)-2] {
+			p.assertLowestLevel(t, callers, p.lowest) // This fills the servers' caches.
+		}
+		require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
+		for _, p := range probes {
+			if expected, isException := exceptions[p.methodName]; isException && p.needsRole() {
+				p.assertLowestLevel(t, callers, expected)
+			} else if p.needsRole() {
+				p.assertLowestLevel(t, callers, noCaller)
+			}
+		}
+		assertRevokedAdministratorIsRefused(t, cluster, administrator, probes)
 	})
 }
 
@@ -126,7 +154,9 @@ func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
 			if isConfirmed {
 				require.NoError(t, backup.ConfirmMembers(t.Context(), administrator, name, func([]*wire.Approval) error { return nil }))
 			}
-			for _, p := range listVolumeProbes(t, administrator, name) {
+			probes := listVolumeProbes(t, administrator, name)
+			assertRevokedAdministratorIsRefused(t, target, administrator, probes)
+			for _, p := range probes {
 				if p.needsRole() && !isConfirmed {
 					p.lowest = clusterAdministrator
 				}
@@ -138,14 +168,20 @@ func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
 
 func TestEveryMethodRefusesRevokedAdministrator(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		administrator, config := cluster.Dial("first", nil), cluster.NewClientConfig("unused")
-		config.Network = cluster.Net.NewHost("operator", rpc.Peer{Role: rpc.RoleClient, Name: "operator"})
-		operator := newCaller(t, cluster, config)
-		_, err := metaclient.Call(t.Context(), administrator.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "operator"})
-		require.NoError(t, err)
-		time.Sleep(time.Second) // The revoked client notices that its connections are closed.
-		for _, p := range listVolumeProbes(t, administrator, volumeName) {
-			assert.ErrorIs(t, p.send(operator, operator.session), errcode.PermissionDenied, p.methodName)
-		}
+		administrator := cluster.Dial("first", nil)
+		assertRevokedAdministratorIsRefused(t, cluster, administrator, listVolumeProbes(t, administrator, volumeName))
 	})
+}
+
+func assertRevokedAdministratorIsRefused(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client, probes []probe) {
+	const name = "revoked-operator"
+	config := cluster.NewClientConfig("unused")
+	config.Network = cluster.Net.NewHost(name, rpc.Peer{Role: rpc.RoleClient, Name: name})
+	operator := newCaller(t, cluster, config)
+	_, err := metaclient.Call(t.Context(), administrator.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: name})
+	require.NoError(t, err)
+	time.Sleep(time.Second) // The revoked client notices that its connections are closed.
+	for _, p := range probes {
+		assert.ErrorIs(t, p.send(operator, operator.session), errcode.PermissionDenied, p.methodName)
+	}
 }
