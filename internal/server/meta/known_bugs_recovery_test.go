@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -37,6 +38,31 @@ func TestRenameByAnotherClientPublishesNoOlderStateOfClosedFile(t *testing.T) {
 			if !errors.Is(errors.Join(renameErr, statErr), blindfs.ErrDataMissing) {
 				require.NoError(s, errors.Join(renameErr, statErr))
 				require.EqualValues(t, format.BlockSize+len("data"), info.Size())
+			}
+		})
+	})
+}
+
+// This is `: > log; job >> log` with a recovery between the two.
+func TestAppendThroughNewDescriptorDoesNotFollowLostTruncate(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		s.createInOtherShard(simcluster.VolumeName, "log", []byte("old"))
+		volume := s.openSDKVolume()
+		s.isolateReplica()
+		require.NoError(s, volume.Truncate(s.Context(), "log", 0))
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		file, err := volume.OpenFile(s.Context(), "log", os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(s, err)
+		_, err = file.WriteString("new")
+		writeErr := errors.Join(err, file.Close())
+		contents, readErr := volume.ReadFile(s.Context(), "log")
+		// The loss is reported if the storage servers have already deleted the block that the truncate superseded.
+		knownbug.ExpectIntermittentFailure(s, "redo2", func(t require.TestingT) {
+			if err := errors.Join(writeErr, readErr); !errors.Is(err, blindfs.ErrDataMissing) {
+				require.NoError(s, err)
+				require.Equal(t, "new", string(contents))
 			}
 		})
 	})
