@@ -19,7 +19,7 @@ That needs feature level 2, and nothing from the client. A move to an unused nam
 
 **Cost.** No further read. To replace one damaged file with another, the target must first be removed.
 
-**What remains.** A source that has lost only the writes since its last link or rename looks intact, which is redo2. So does [a mount's spare file](bug-pass3-spare-file-replaces-target.md). A program that
+**What remains.** A source that has lost only the writes since its last link or rename looks intact, which is redo2. A mount's spare file needed [a fix of its own](bug-pass3-spare-file-replaces-target.md). A program that
 moves the target away first, or renames a directory, is not protected.
 
 **Exchanges.** The first fix checked only an exchange's source. `RENAME_EXCHANGE` is symmetric, so a program may pass `doc` first, and then unlinks `doc.tmp`, which by then

@@ -54,3 +54,13 @@ Neither is the rename of a directory checked, nor a file that the cache has evic
 
 **Tests.** `TestRenameAfterRecoveryPublishesNoOlderStateOfClosedFile` failed before. `TestNewNameRequiresOwnCommits` covers links, exchanges, both shards and the end of the refusal.
 On real processes, mounts published 19 of 48 files empty before the fix. In two runs after it, none of 96 was: 51 renames got `EIO`, and succeeded after a rewrite.
+
+## An append through a new descriptor (open)
+
+If a recovery loses the truncate of `: > f; job >> f`, the append succeeds after the old contents: 9 of 24 files on real processes, with and without `--write-back`. A lost append is likewise missing before the next one.
+The writing mount's rename of each such file was refused. `TestAppendThroughNewDescriptorDoesNotFollowLostTruncate` is expected to fail.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| Every write requires the client's own commits | A mount that has lost one record of a shared log could not append again until it truncates the log or restarts. Another client's append would still succeed. |
+| Each `close` stores the generation in the inode | It adds a commit in the shard of the names to each written file, and a `close` would wait for that shard. One recovery can also lose both commits. |
