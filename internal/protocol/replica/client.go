@@ -78,6 +78,22 @@ func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool 
 	return responsiveCount < quorumSize
 }
 
+// HasFaultyLink reports whether one of a range's servers that the map has as up is unresponsive, or has a round trip
+// that exceeds another's by over maxExtraRoundTrip.
+func (c *Client) HasFaultyLink(blocks *wire.FragmentRange, maxExtraRoundTrip time.Duration) bool {
+	var roundTrips []time.Duration
+	for _, server := range locateRange(c.meta.GetCachedCluster(), blocks).current {
+		switch status := c.getStatus(server.Address); {
+		case server.Down:
+		case status.Unresponsive:
+			return true
+		default:
+			roundTrips = append(roundTrips, status.RoundTrip)
+		}
+	}
+	return len(roundTrips) > 0 && slices.Max(roundTrips)-slices.Min(roundTrips) > maxExtraRoundTrip
+}
+
 // location is where one placement map puts a fragment.
 type location struct {
 	epoch uint64

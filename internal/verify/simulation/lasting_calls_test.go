@@ -33,9 +33,6 @@ const (
 
 // lastingWorkload is the state of the calls that only TestSeedsWithLastingFaults makes.
 type lastingWorkload struct {
-	// isDurationCheckDeferred is set if the test compares longestDuration with maxCallDuration itself.
-	isDurationCheckDeferred bool
-
 	registers registerHistory
 	// holderCount is the number of clients that hold the counter's lock, and incrementCount is its expected value.
 	holderCount    atomic.Int32
@@ -138,9 +135,6 @@ func (w *lastingWorker) checkStrictCall(lifetime context.Context, kind string, c
 	defer w.lasting.mutex.Unlock()
 	if duration > w.lasting.longestDuration {
 		w.lasting.longestDuration, w.lasting.longestCall = duration, description
-	}
-	if err == nil && w.lasting.isDurationCheckDeferred {
-		return w.lasting.longestDuration <= maxCallDuration
 	}
 	if err != nil || duration > maxCallDuration {
 		w.t.Errorf("%s took %v, expected at most %v, with the error: %v", description, duration, maxCallDuration, err)

@@ -178,9 +178,9 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 	if r.isDisabled {
 		return errDisabled
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), max(storeTimeout, r.storage.GetSlowThreshold()))
-	defer cancel()
 	upload := replica.NewUpload(request)
+	ctx, cancel := context.WithTimeout(context.Background(), r.getStoreTimeout(upload.Puts))
+	defer cancel()
 	tasks := make([]func() error, len(upload.Puts))
 	for index, put := range upload.Puts {
 		tasks[index] = func() error {
@@ -198,6 +198,16 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 	}
 	request.SealedBlocks = nil
 	return nil
+}
+
+// getStoreTimeout does not extend storeTimeout behind a faulty link. The quorum then needs both other servers, so one
+// slow disk looks like congestion, although the client can have a fast quorum.
+func (r *Relay) getStoreTimeout(puts []*wire.PutRequest) time.Duration {
+	hasFaultyLink := func(put *wire.PutRequest) bool { return r.storage.HasFaultyLink(put.Range, storeTimeout) }
+	if threshold := r.storage.GetSlowThreshold(); threshold > storeTimeout && !slices.ContainsFunc(puts, hasFaultyLink) {
+		return threshold
+	}
+	return storeTimeout
 }
 
 // runTransfer fails at once while this server is cut off from the storage servers of firstRange. Otherwise
