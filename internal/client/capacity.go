@@ -39,9 +39,20 @@ func (v *Volume) GetFreeQuotaBlocks(ctx context.Context) (uint64, error) {
 	return quota.LimitBlocks - min(quota.LimitBlocks, quota.UsedBlocks), nil
 }
 
+// GetClusterCapacity is GetCapacity without regard to the quota.
+func (v *Volume) GetClusterCapacity(ctx context.Context) (Capacity, error) {
+	usage, err := session.CallCluster(ctx, v.opened.Client, wire.GetCapacity, &wire.Empty{})
+	if err != nil {
+		return Capacity{}, err
+	}
+	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
+	freeBlocks := (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock
+	return Capacity{TotalBlocks: usage.CapacityBytes / bytesPerBlock, FreeBlocks: freeBlocks, AvailableBlocks: freeBlocks}, nil
+}
+
 // GetCapacity involves every server of the cluster, so frequent callers cache its result.
 func (v *Volume) GetCapacity(ctx context.Context) (Capacity, error) {
-	usage, err := session.CallCluster(ctx, v.opened.Client, wire.GetCapacity, &wire.Empty{})
+	capacity, err := v.GetClusterCapacity(ctx)
 	if err != nil {
 		return Capacity{}, err
 	}
@@ -49,12 +60,9 @@ func (v *Volume) GetCapacity(ctx context.Context) (Capacity, error) {
 	if err != nil {
 		return Capacity{}, err
 	}
-	const bytesPerBlock = placement.ReplicaCount * format.SealedBlockSize
-	freeBlocks := (usage.CapacityBytes - min(usage.CapacityBytes, usage.DiskBytes)) / bytesPerBlock
-	capacity := Capacity{TotalBlocks: usage.CapacityBytes / bytesPerBlock, FreeBlocks: freeBlocks}
 	if limit := quota.LimitBlocks; limit > 0 {
 		capacity.TotalBlocks, capacity.FreeBlocks = limit, limit-min(limit, quota.UsedBlocks)
 	}
-	capacity.AvailableBlocks = min(freeBlocks, capacity.FreeBlocks)
+	capacity.AvailableBlocks = min(capacity.AvailableBlocks, capacity.FreeBlocks)
 	return capacity, nil
 }

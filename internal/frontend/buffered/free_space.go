@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -38,21 +39,25 @@ type spaceLimit struct {
 	fetched context.Context
 }
 
-func (v *Volume) newSpaceLimits() []*spaceLimit {
+func (v *Volume) newCapacityLimit(getCapacity func(context.Context) (client.Capacity, error)) *spaceLimit {
 	fetchAvailableBlocks := func(ctx context.Context) (uint64, error) {
-		capacity, err := v.GetCapacity(ctx)
+		capacity, err := getCapacity(ctx)
 		if capacity.TotalBlocks == 0 { // No server has reported a capacity.
 			return math.MaxInt64, err
 		}
 		return capacity.AvailableBlocks, err
 	}
+	return &spaceLimit{volume: v, fetchFreeBlocks: fetchAvailableBlocks, lifetime: capacityLifetime, maxBlocks: math.MaxInt64}
+}
+
+func (v *Volume) newSpaceLimits() []*spaceLimit {
 	fetchFreeQuotaBlocks := func(ctx context.Context) (uint64, error) {
 		freeBlocks, err := v.GetFreeQuotaBlocks(ctx)
 		return freeBlocks - min(freeBlocks, v.GetMaxSpareFiles()), err // Spare files are committed without countSpace.
 	}
 	return []*spaceLimit{
 		{volume: v, countsHoles: true, fetchFreeBlocks: fetchFreeQuotaBlocks, lifetime: quotaLifetime, maxBlocks: math.MaxInt64},
-		{volume: v, fetchFreeBlocks: fetchAvailableBlocks, lifetime: capacityLifetime, maxBlocks: math.MaxInt64},
+		v.newCapacityLimit(v.GetCapacity),
 	}
 }
 
@@ -134,7 +139,7 @@ func newSpaceUse(blockCount, size, newSize int64) spaceUse {
 	return spaceUse{uint64(blockCount), uint64(max(newSize/format.BlockSize-size/format.BlockSize-blockCount, 0))}
 }
 
-// countChange is countSpace for a valid change. mustCommit is set if it may not be buffered.
+// countChange is countSpace for a valid change. mustCommit is set if it may be buffered only by commitUnlessRewrite.
 func (b *writeBuffer) countChange(ctx context.Context, change content.Change) (space spaceUse, mustCommit bool) {
 	b.mutex.Lock()
 	size := b.estimatedSize
@@ -180,12 +185,16 @@ func (v *Volume) countSpace(ctx context.Context, id format.FileID, space spaceUs
 }
 
 // commitOtherFiles precedes a change that may not fit. It commits the buffered changes that need space, so that change
-// does not take it. A truncate alone stays buffered, because the write of a rewrite needs the quota that it would free.
+// does not take it. A truncate alone or a rewrite that needs no quota stays buffered, because later writes need the quota that it would free.
 func (v *Volume) commitOtherFiles(ctx context.Context, id format.FileID) {
 	var commits sync.WaitGroup
 	for _, buffer := range v.listBuffers() {
 		if buffer.id != id && buffer.needsSpace() {
-			commits.Go(func() { _ = buffer.waitForCommit(ctx) }) // If ctx has ended, the change fails too.
+			commits.Go(func() {
+				if !buffer.hasFittingRewrite(ctx) {
+					_ = buffer.waitForCommit(ctx) // If ctx has ended, the change fails too.
+				}
+			})
 		}
 	}
 	commits.Wait()
@@ -212,12 +221,14 @@ func (v *Volume) cancelSpace(space spaceUse) {
 
 // isSpaceLow reports whether the counted changes of all files may exceed the quota or the cluster's capacity.
 func (v *Volume) isSpaceLow() bool {
-	return slices.ContainsFunc(v.spaceLimits, func(limit *spaceLimit) bool {
-		if fetched := limit.refreshLimit(); fetched != nil {
-			<-fetched.Done()
-		}
-		return limit.isExceeded()
-	})
+	return slices.ContainsFunc(v.spaceLimits, (*spaceLimit).isExceededAfterRefresh)
+}
+
+func (l *spaceLimit) isExceededAfterRefresh() bool {
+	if fetched := l.refreshLimit(); fetched != nil {
+		<-fetched.Done()
+	}
+	return l.isExceeded()
 }
 
 func (v *Volume) isCapacityExceeded() bool {

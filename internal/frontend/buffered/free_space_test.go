@@ -147,6 +147,7 @@ func TestRewriteAtFullQuotaIsOneCommit(t *testing.T) {
 		data := f.drawBytes(10 * format.BlockSize)
 		f.apply(content.NewTruncate(0))
 		f.apply(content.NewWrite(data, 0))
+		require.NoError(f, f.file.Sync(f.Context()))
 		f.requireCommitted(data)
 	})
 }
@@ -317,6 +318,7 @@ func TestGrowthOfOtherFileDoesNotSplitRewrite(t *testing.T) {
 				require.ErrorIs(f, call(f, other), errcode.NoSpace)
 				data := f.drawBytes(size)
 				f.apply(content.NewWrite(data, 0))
+				require.NoError(f, f.file.Sync(f.Context()))
 				f.requireCommitted(data)
 			})
 		})
@@ -336,6 +338,7 @@ func TestInterleavedRewritesSucceedAboveQuota(t *testing.T) {
 			require.NoError(f, other.Apply(f.Context(), change))
 			f.apply(change)
 		}
+		require.NoError(f, errors.Join(other.Sync(f.Context()), f.file.Sync(f.Context())))
 		f.requireCommitted(data)
 	})
 }

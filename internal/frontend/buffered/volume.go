@@ -54,6 +54,8 @@ type Volume struct {
 	// addedHoleBlocks and finishedHoleBlocks do the same for the holes that they leave, which use only quota.
 	addedHoleBlocks, finishedHoleBlocks atomic.Uint64
 	spaceLimits                         []*spaceLimit
+	// clusterLimit ignores the quota.
+	clusterLimit *spaceLimit
 
 	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
@@ -82,7 +84,7 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		openBuffers:      map[*writeBuffer]bool{},
 	}
 	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](MaxIncompleteFiles)
-	v.spaceLimits = v.newSpaceLimits()
+	v.spaceLimits, v.clusterLimit = v.newSpaceLimits(), v.newCapacityLimit(v.GetClusterCapacity)
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }

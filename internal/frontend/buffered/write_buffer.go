@@ -117,7 +117,7 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 	}
 	change = change.Clone()
 	if mustCommit {
-		return b.commitWithPending(ctx, writer, change, space)
+		return b.commitUnlessRewrite(ctx, writer, change, space)
 	}
 	for {
 		isAdded, err := b.tryAdd(writer, change, space, true)
@@ -126,7 +126,7 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 		}
 		if errors.Is(err, errSpaceLow) {
 			b.volume.commitOtherFiles(ctx, b.id)
-			return b.commitWithPending(ctx, writer, change, space)
+			return b.commitUnlessRewrite(ctx, writer, change, space)
 		}
 		if err == nil {
 			err = b.startCommit(ctx)
@@ -136,6 +136,14 @@ func (b *writeBuffer) add(ctx context.Context, writer uint64, change content.Cha
 			return err
 		}
 	}
+}
+
+// commitUnlessRewrite is commitWithPending, unless change may be buffered as a part of a rewrite.
+func (b *writeBuffer) commitUnlessRewrite(ctx context.Context, writer uint64, change content.Change, space spaceUse) error {
+	if !isImmediateCommit(ctx) && b.tryJoinRewrite(ctx, writer, change, space) {
+		return nil
+	}
+	return b.commitWithPending(ctx, writer, change, space)
 }
 
 // tryJoin is add, if the batch has changes, there is room without waiting, and change may be buffered.
@@ -175,11 +183,16 @@ func (b *writeBuffer) tryAdd(writer uint64, change content.Change, space spaceUs
 		}
 		b.timer.Reset(maxBatchAge)
 	}
+	b.appendChange(writer, change, space)
+	return true, nil
+}
+
+// appendChange extends the pending batch. The caller holds b.mutex.
+func (b *writeBuffer) appendChange(writer uint64, change content.Change, space spaceUse) {
 	b.uncommittedSpace.Add(space.blockCount + space.holeBlockCount)
 	space = spaceUse{b.pending.space.blockCount + space.blockCount, b.pending.space.holeBlockCount + space.holeBlockCount}
 	b.pending = pendingChanges{append(b.pending.batch, change), b.pending.blockCount + change.GetBlockCount(), space, time.Now(), append(b.pending.writers, writer), b.pending.isModeChecked}
 	b.estimatedSize = getSizeAfter(change, b.estimatedSize)
-	return true, nil
 }
 
 // takePending empties the batch. The caller releases its memory.
