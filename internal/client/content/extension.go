@@ -12,6 +12,16 @@ func (b Batch) GetFinalSize() (size int64, isKnown bool) {
 	return 0, false
 }
 
+// HasMovableAppend reports whether b leaves an append whose offset depends on the size before b.
+func (b Batch) HasMovableAppend() bool {
+	index := slices.IndexFunc(b, func(c Change) bool { return c.mutation.kind == kindAppend })
+	if index < 0 || b.ReplacesContents() {
+		return false
+	}
+	_, isOffsetKnown := b[:index].GetFinalSize()
+	return !isOffsetKnown
+}
+
 // areExtensionsAtEnd reports whether each extension among mutations meets its condition, on a file of that length.
 func areExtensionsAtEnd(mutations []mutation, length int64) bool {
 	for _, m := range mutations {

@@ -53,33 +53,46 @@ func (f *File) IncludeCommit(other *content.WriteHistory) { f.history.IncludeCom
 
 // ReadAt is client.Volume.ReadAt, with the buffered changes applied.
 func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
-	byteCount, _, _, err := f.readWithChanges(ctx, destination, offset)
-	return byteCount, err
+	result, err := f.readWithChanges(ctx, destination, offset)
+	return result.byteCount, err
 }
 
-// ReadWithGeneration is like ReadAt, and also returns the plaintext generation of the data,
+// ReadWithGeneration is like ReadAtFinalOffsets, and also returns the plaintext generation of the data,
 // or 0 if that is unknown or buffered changes apply, and the file's size. It is for a program's own reads, whose number Close pads.
 func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, size int64, err error) {
-	if byteCount, plaintextGeneration, size, err = f.readWithChanges(ctx, destination, offset); err == nil {
-		f.endReads.RecordRead(offset, len(destination), byteCount)
+	result, err := f.readAtFinalOffsets(ctx, destination, offset)
+	if err == nil {
+		f.endReads.RecordRead(offset, len(destination), result.byteCount)
 	}
-	return byteCount, plaintextGeneration, size, err
+	return result.byteCount, result.plaintextGeneration, result.size, err
 }
 
-func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, size int64, err error) {
+type readResult struct {
+	byteCount                                int
+	plaintextGeneration, committedBlockCount uint64
+	size                                     int64
+	hasMovableAppend                         bool
+}
+
+func newReadResult(byteCount int, info content.Info) readResult {
+	return readResult{byteCount: byteCount, plaintextGeneration: info.GetPlaintextGeneration(), committedBlockCount: info.BlockCount, size: info.Size}
+}
+
+func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (readResult, error) {
 	f.hasBeenRead.Store(true)
 	pending, release, err := f.volume.holdPending(ctx, f.id)
 	if err != nil {
-		return 0, 0, 0, err
+		return readResult{}, err
 	}
 	defer release()
 	byteCount, info, err := f.readAhead.readAt(ctx, destination, offset)
 	if err != nil || len(pending.batch) == 0 {
-		return byteCount, info.GetPlaintextGeneration(), info.Size, err
+		return newReadResult(byteCount, info), err
 	}
 	clear(destination[byteCount:])
-	size = pending.batch.Overlay(destination, offset, info.Size)
-	return int(min(max(size-offset, 0), int64(len(destination)))), 0, size, nil
+	size := pending.batch.Overlay(destination, offset, info.Size)
+	byteCount = int(min(max(size-offset, 0), int64(len(destination))))
+	return readResult{byteCount: byteCount, committedBlockCount: info.BlockCount, size: size, hasMovableAppend: pending.batch.HasMovableAppend()}, nil
 }
 
 // HasBeenRead reports whether a read of f has started.
@@ -100,6 +113,9 @@ func (f *File) Apply(ctx context.Context, change content.Change) error {
 		return f.volume.Commit(f.WithWriteHistory(ctx), f.id, content.Batch{change})
 	}
 	if err := change.Validate(); err != nil {
+		return err
+	}
+	if err := f.buffer.waitForReaders(ctx); err != nil {
 		return err
 	}
 	space, mustCommit := f.buffer.countChange(ctx, change)

@@ -11,7 +11,7 @@
 // The changes of all open Files of one inode form one sequence. It is committed in order, in batches
 // that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
 // it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
-// maxBatchAge. A change that exceeds the size limit alone, or a write for which there may be no space, is
+// maxBatchAge, or for File.ReadAtFinalOffsets. A change that exceeds the size limit alone, or a write for which there may be no space, is
 // committed before Apply returns. If it does not fit, it fails alone.
 //
 // After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the

@@ -50,11 +50,15 @@ type writeBuffer struct {
 	// access is held exclusively by a commit, and shared by reads, which could not tell whether a
 	// concurrent commit has applied.
 	access *semaphore.Weighted
-	timer  *time.Timer
+	// changeGate is shared by the reads that commit the batch, and passed exclusively by each change.
+	changeGate *semaphore.Weighted
+	timer      *time.Timer
 	// history is shared by the writable Files.
 	history content.WriteHistory
 	// uncommittedSpace counts the blocks and holes of pending, and of the batch that is being committed.
 	uncommittedSpace atomic.Uint64
+	// hasSplitAppends is set by File.ExpectSplitAppends.
+	hasSplitAppends atomic.Bool
 
 	mutex   sync.Mutex
 	pending pendingChanges
@@ -70,7 +74,7 @@ func (v *Volume) acquireBuffer(id format.FileID) *writeBuffer {
 	b := v.buffers[id]
 	// A File that is opened after a failure has lost nothing.
 	if b == nil || b.getError() != nil {
-		b = &writeBuffer{volume: v, id: id, access: semaphore.NewWeighted(exclusive)}
+		b = &writeBuffer{volume: v, id: id, access: semaphore.NewWeighted(exclusive), changeGate: semaphore.NewWeighted(exclusive)}
 		b.timer = time.AfterFunc(math.MaxInt64, func() { _ = b.startCommit(v.lifetime) })
 		v.buffers[id], v.openBuffers[b] = b, true
 	}

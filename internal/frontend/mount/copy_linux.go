@@ -42,7 +42,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		}
 		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
 		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
-		byteCount, err := opened.file.ReadAt(ctx, buffer, int64(in.OffIn))
+		byteCount, err := opened.file.ReadAtFinalOffsets(ctx, buffer, int64(in.OffIn))
 		if err == nil && byteCount == len(buffer) {
 			if byteCount--; !progress.isSizeRefreshed && source.kernel.mayEqual(opened.getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
 				_, err = f.refreshKernelSize(ctx, source, in.Pid)

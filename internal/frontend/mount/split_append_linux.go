@@ -94,6 +94,9 @@ func (f *fileSystem) applyUntracedAppend(ctx context.Context, file *node, opened
 			file.lastAppend.Store(nil)
 		}
 	}()
+	if f.options.WriteBack && in.Size >= minSplitSize {
+		opened.file.ExpectSplitAppends()
+	}
 	previous := file.lastAppend.Load()
 	if previous.precedes(in) && opened.file.TryJoinBatch(ctx, content.NewAppend(data)) {
 		f.beginAppendPart(ctx, file, in)

@@ -6,28 +6,50 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
-// The reader continues at its offset, like tail -f. It sees the true order only if the batch's timer commits it early.
+// The reader continues at its offset, like tail -f.
 func TestReaderFollowsBufferedAppend(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, "--write-back")
-	defer blockForks()()
-	f.writeFile(f.onB("log"), "")
-	reader, log := f.openFile(f.onB("log"), os.O_RDONLY), f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
-	readToEnd := func() string {
+	const localRecord, otherRecord = "record of B\n", "record of A\n"
+	readToEnd := func(f *fixture, reader *os.File) string {
 		data, err := io.ReadAll(reader)
-		require.NoError(t, err)
+		require.NoError(f, err)
 		return string(data)
 	}
-	f.writeString(log, "record of B\n")
-	actual := readToEnd()
-	f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), "record of A\n")
-	require.NoError(t, log.Close())
-	actual += readToEnd()
-	expected := readFile(t, f.onA("log"))
-	require.Contains(t, []string{"record of A\nrecord of B\n", "record of B\nrecord of A\n"}, expected)
-	knownbug.ExpectIntermittentFailure(t, "node3", func(t require.TestingT) { require.Equal(t, expected, actual) })
+	root := newFixture(t, "--write-back")
+	for name, consumeRecord := range map[string]func(*fixture, *os.File) string{
+		"Read": readToEnd,
+		"Copy": func(f *fixture, reader *os.File) string {
+			_, err := unix.CopyFileRange(int(reader.Fd()), nil, int(f.openFile(f.onB("copy"), os.O_WRONLY|os.O_CREATE).Fd()), nil, len(localRecord), 0)
+			require.NoError(f, err)
+			return readFile(f.T, f.onB("copy"))
+		},
+		"Seek": func(f *fixture, reader *os.File) string {
+			_, err := reader.Seek(0, io.SeekEnd)
+			require.NoError(f, err)
+			return localRecord
+		},
+	} {
+		root.runCase(name, func(f *fixture) {
+			defer blockForks()()
+			f.writeFile(f.onB("log"), "")
+			reader, log := f.openFile(f.onB("log"), os.O_RDONLY), f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
+			f.writeString(log, localRecord)
+			actual := consumeRecord(f, reader)
+			f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), otherRecord)
+			require.NoError(f, log.Close())
+			actual += readToEnd(f, reader)
+			expected := readFile(f.T, f.onA("log"))
+			require.Contains(f, []string{otherRecord + localRecord, localRecord + otherRecord}, expected)
+			if name == "Seek" { // It passes if the batch's timer commits it early.
+				knownbug.ExpectIntermittentFailure(f, "node3", func(t require.TestingT) { require.Equal(t, expected, actual) })
+			} else {
+				require.Equal(f, expected, actual)
+			}
+		})
+	}
 }

@@ -1,0 +1,51 @@
+package buffered
+
+// Another client's append moves the buffered ones. A reader that had seen them would read them again, and miss the other
+// client's data. So they are committed before a read shows them (journal/bug-node3-buffered-append-moves.md).
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// ReadAtFinalOffsets is ReadAt, but shows a buffered append only at an offset that no other client can change.
+// ExpectSplitAppends is the exception.
+func (f *File) ReadAtFinalOffsets(ctx context.Context, destination []byte, offset int64) (int, error) {
+	result, err := f.readAtFinalOffsets(ctx, destination, offset)
+	return result.byteCount, err
+}
+
+// readAtFinalOffsets decides by block indices alone, since servers can observe the commit.
+func (f *File) readAtFinalOffsets(ctx context.Context, destination []byte, offset int64) (readResult, error) {
+	result, err := f.readWithChanges(ctx, destination, offset)
+	if err != nil || !result.hasMovableAppend || uint64(offset+int64(len(destination))-1)/format.BlockSize+1 < result.committedBlockCount {
+		return result, err
+	}
+	if b := f.volume.findBuffer(f.id); b != nil && !b.hasSplitAppends.Load() {
+		if err := b.changeGate.Acquire(ctx, 1); err != nil {
+			return readResult{}, err
+		}
+		defer b.changeGate.Release(1)
+		if err := b.waitForCommit(ctx); err != nil {
+			return readResult{}, err
+		}
+	}
+	// Any change that is buffered now is concurrent with this read, which may therefore omit it.
+	byteCount, info, err := f.readAhead.readAt(ctx, destination, offset)
+	return newReadResult(byteCount, info), err
+}
+
+// ExpectSplitAppends precedes an append that may be only a part of its call. Reads then commit nothing while the file
+// is open for writing, because the next part can fail unless TryJoinBatch accepts it.
+func (f *File) ExpectSplitAppends() { f.buffer.hasSplitAppends.Store(true) }
+
+// waitForReaders precedes a change. Otherwise a busy log would grow by more during each read's commit than that read
+// returns, and its copy would never end.
+func (b *writeBuffer) waitForReaders(ctx context.Context) error {
+	err := b.changeGate.Acquire(ctx, exclusive)
+	if err == nil {
+		b.changeGate.Release(exclusive)
+	}
+	return err
+}
