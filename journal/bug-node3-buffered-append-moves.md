@@ -17,7 +17,7 @@ By reasoning, a copy of a busy log with a small buffer would otherwise never end
 
 | Rejected | Why |
 | --- | --- |
-| Commit untraced appends too (built) | One of 256 bytes or more can look like the first part of its call, and the next is then [conditional](split-writes.md) unless it joins the same batch. Beside `tail -f` and another client, 20 of 41,174 writes got `EINTR`, against 0 of 61,134. C's stdio drops such a record. |
+| Commit untraced appends too (built) | One of 256 bytes or more can look like the first part of its call, and the next is then [conditional](split-writes.md) unless it joins the same batch. Beside `tail -f` and another client, 20 of 41,174 writes got `EINTR`, against 0 of 61,134 before and 1 of 71,886 now. A shorter run of the earlier code had one too. C's stdio drops such a record. |
 | Commit for `stat` and `SEEK_END` too | Loggers that check the size after each record would lose write-back, and `ls -l` would end batches. |
 | Commit for a page fault too | Each such fault would hold its page locks for a commit, which can wait for other mounts' evictions. |
 | Hide the appends until their commit | Programs on the same mount would not see every change at once. |

@@ -23,9 +23,15 @@ exit status if some `FLUSH` was dropped and none was returned. Deciding at the `
 
 **Tests.** `TestEndOfMount/ReportsExitedWriter` and `ReportsRedirection`, which failed without the fix.
 
-## Still open
+## Reports that the mount cannot observe
 
-- Stores into a mapping that are lost at an exit or `munmap` are only logged. The kernel keeps a writeback's error itself, and gives it to the next `msync`, `fsync` or `close` without a request. So the
-  mount sees a failed `WRITE` and a `RELEASE`, whether or not a program got the error. Exiting with 1 after every refused store would also fail each mount whose programs have handled their conflicts.
-  `TestEndOfMount/ReportsExitedMapper` is expected to fail.
+- The kernel keeps a writeback's error itself, and gives it to the next `msync`, `fsync` or `close` without a request. So the mount sees a failed `WRITE` and a `RELEASE`, whether or not a program got the error.
 - An untraced `dup2` or `execve`, and any caller outside the mount's PID namespace, look like `close`.
+
+**Fix.** Such a loss counts as unreported. That replaces two checks of mappings, at `RELEASE` and at the unmount.
+
+**Rejected,** by reasoning. An `fsync` by the mount itself would show whether the kernel still has the error, but would take it from a program.
+
+**Cost.** A mount also exits with 1 if `msync` or an untraced `close` did return the error. After `fusermount3 -u`, its systemd unit then mounts again, as after any other loss.
+
+**Tests.** `TestEndOfMount/ReportsExitedMapper`, `ReportsUntracedExit` and `ReportsUntracedRedirection`. The tests' cleanup accepts the status 1 for exactly these two causes.

@@ -134,7 +134,7 @@ func (f *File) RecordLossOfKilledWriter() {
 	}
 }
 
-// RecordFlushError follows a failed Flush. isDropped is set if no program gets its error.
+// RecordFlushError follows a failed Flush. isDropped is set unless a program is known to get its error.
 func (f *File) RecordFlushError(isDropped bool) {
 	if isDropped {
 		f.hasDroppedFlushError.Store(true)

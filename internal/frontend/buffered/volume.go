@@ -99,7 +99,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	return err
 }
 
-// RecordUnreportedLoss keeps the first failure of a commit whose writer has ended before it, for Close to return.
+// RecordUnreportedLoss keeps the first failure of a commit of which its writer may not learn, for Close to return.
 func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
 
 // SyncAll commits the buffered changes of every file. It also fails if an open File has lost changes earlier.

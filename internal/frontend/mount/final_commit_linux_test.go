@@ -37,6 +37,16 @@ func TestEndOfMount(t *testing.T) {
 		m := startMount(t, cluster, "--write-back")
 		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
 	}
+	if os.Geteuid() != 0 { // A new PID namespace needs root.
+		return
+	}
+	for name, test := range map[string]func(*fixture, *mountProcess){
+		"ReportsUntracedExit":        testUnmountReportsLossAtExit,
+		"ReportsUntracedRedirection": testUnmountReportsLossAtEndOfRedirection,
+	} {
+		m := startMountWithCloneFlags(t, cluster, unix.CLONE_NEWPID, "--write-back")
+		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
+	}
 }
 
 // requireFailedStop stops a mount, and checks its exit status and its output.
@@ -143,10 +153,8 @@ func testUnmountReportsStoresLostAtExit(f *fixture, m *mountProcess) {
 	copy(mapping, "new")
 	require.NoError(f, unix.Munmap(mapping))
 	m.waitUntilUnused()
-	err = m.stop()
-	m.exitError = nil
+	f.requireFailedStop(m, "stores into a mapping of file")
 	require.Equal(f, "old", readFile(f.T, f.onB("file")))
-	knownbug.ExpectIntermittentFailure(f, "page3", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {

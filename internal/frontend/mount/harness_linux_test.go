@@ -101,6 +101,10 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	t.Cleanup(func() {
 		m.waitUntilUnused()
 		err := m.stop()
+		if err != nil && isFailureStatusDue(output.String(), flags) {
+			require.EqualError(t, err, "exit status 1")
+			err = nil
+		}
 		if err != nil || t.Failed() {
 			t.Logf("output of the mount:\n%s", &output)
 		}
@@ -116,6 +120,13 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 		return m.isMounted(t)
 	})
 	return m
+}
+
+// isFailureStatusDue reports whether a mount's only error is a logged loss for which it cannot know that a program got the error.
+func isFailureStatusDue(output string, flags []string) bool {
+	_, cause, _ := strings.Cut(output, "blindfs mount: shutdown failed\nblindfs mount: commit the buffered writes to open files: ")
+	return strings.HasPrefix(cause, "stores into a mapping of file") && strings.Contains(output, "stores into a mapping were lost") ||
+		strings.HasPrefix(cause, "the last writes to file") && slices.Contains(flags, "--allow-untraced")
 }
 
 func (m *mountProcess) isMounted(t *testing.T) bool {

@@ -82,6 +82,8 @@ func (f *fileSystem) writeMappedPages(in *fuse.WriteIn, data []byte) fuse.Status
 		err := f.commitWriteback(ctx, opened, w)
 		if err != nil && ctx.Err() == nil {
 			f.logger.Error("stores into a mapping were lost", "file", file.id, "error", err)
+			// The kernel returns this error without a request, so the mount cannot know whether a program gets it.
+			f.volume.RecordUnreportedLoss(fmt.Errorf("stores into a mapping of file %v: %w", file.id, err))
 			// The mapping must not keep showing the stores. Dropping its pages waits for the reply.
 			go f.synchronizeFile(file)
 		}

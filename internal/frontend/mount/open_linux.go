@@ -163,7 +163,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		if err != nil && isProcessKilled(in.Pid) {
 			opened.file.RecordLossOfKilledWriter()
 		} else if err != nil {
-			opened.file.RecordFlushError(isFlushResultDropped(in.Pid))
+			opened.file.RecordFlushError(mayDropFlushResult(in.Pid))
 		}
 		return cmp.Or(err, opened.checkDeferredStores(file, false))
 	})
@@ -173,7 +173,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
-	defer f.recordLastStoreFailure(file, file.storeFailure.Load())
 	_ = f.stores.waitForFile(f.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
 	if opened.displacedSize.Load() != 0 {                // A write through this handle has got EINTR.
 		releaseEndLease(file.endLease.Swap(nil))
