@@ -120,7 +120,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		n.kernel.recordExclusiveLock()
 		n.lastAppend.Store(nil) // An append holds the same lock until it returns.
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
-		isAnnounced := n.hasLostCapability.Swap(false) && n.kernel.capabilityRemoverID.Load() == in.Pid
+		isAnnounced := n.hasLostCapability.Swap(false) && n.kernel.capabilityRemoval.Load().precedesRequestOf(in.Pid)
 		if isAnnounced {
 			n.kernel.takeAnnouncement(in.Pid) // A truncate asks twice.
 		}

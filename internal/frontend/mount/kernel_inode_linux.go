@@ -79,8 +79,8 @@ type kernelInode struct {
 	permissions permissions
 	// announcements has the thread of each read of capabilityAttribute that no change has followed yet.
 	announcements []uint32
-	// capabilityRemoverID is the thread that has set node.hasLostCapability. If it is killed, it sends no SETATTR.
-	capabilityRemoverID atomic.Uint32
+	// capabilityRemoval is the request that has set node.hasLostCapability.
+	capabilityRemoval atomic.Pointer[capabilityRemoval]
 }
 
 type sizeReply struct {

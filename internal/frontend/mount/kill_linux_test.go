@@ -70,6 +70,9 @@ func runBufferedWriter(path string) error {
 	if filepath.Ext(path) == ".locked" {
 		err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	}
+	if filepath.Ext(path) == ".truncated" {
+		return truncateUntilKilled(file, []byte{0})
+	}
 	if filepath.Ext(path) == ".mapped" {
 		return storeIntoMapping(file, waitForLine)
 	}

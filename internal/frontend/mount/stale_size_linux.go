@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -22,6 +23,20 @@ import (
 // capabilityAttribute is what the kernel asks the size of before a program's truncate, unless fallocate or
 // copy_file_range has done so since the last stat. It does not ask before a truncate of its own.
 const capabilityAttribute = "security.capability"
+
+// capabilityRemoval is the kernel's removal of capabilityAttribute. If its thread is killed, no SETATTR follows.
+type capabilityRemoval struct {
+	threadID uint32
+	time     time.Time
+}
+
+// anonymousRemovalLifetime limits a capabilityRemoval from outside the mount's PID namespace, where every thread has the ID 0.
+const anonymousRemovalLifetime = 2 * time.Second
+
+// precedesRequestOf reports whether the current SETATTR of a thread counts as a part of the same call as r.
+func (r *capabilityRemoval) precedesRequestOf(threadID uint32) bool {
+	return r.threadID == threadID && (threadID != 0 || time.Since(r.time) < anonymousRemovalLifetime)
+}
 
 // recordCapabilityQuery reports whether to claim that a file has capabilityAttribute. The kernel then removes it under
 // the inode's lock, directly before the SETATTR, which marks a truncate exactly. No program sees the claim: for

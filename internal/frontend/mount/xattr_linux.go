@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -90,7 +91,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
-		n.kernel.capabilityRemoverID.Store(header.Pid)
+		n.kernel.capabilityRemoval.Store(&capabilityRemoval{header.Pid, time.Now()})
 		n.hasLostCapability.Store(true)
 		if f.isTruncatingCachedFile(n, header.Pid) {
 			f.prepareTruncate(n, header.Pid)
