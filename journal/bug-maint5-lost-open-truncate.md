@@ -15,7 +15,7 @@ found the handle only with `--write-back`. The SDK truncated before it created t
 
 **Limits.** Callers outside the mount's PID namespace share one thread ID, so concurrent calls of theirs on one file can record the truncate in the wrong descriptor or in none.
 
-**Tests.** `TestDescriptorFailsAfterRecoveryHasLostItsOpenTruncate` and `TestCloseReportsWriteThatRecoveryHasLost` failed before. The race of `CREATE` has no test.
+**Tests.** `TestDescriptorFailsAfterRecoveryHasLostItsOpenTruncate` and `TestCloseReportsWriteThatRecoveryHasLost` failed before. `TestRacedCreateFailsAfterRecoveryHasLostItsTruncate` fails if `CREATE` omits the commit.
 
 ## vfs2: a shell published a file after a failed `close`
 
