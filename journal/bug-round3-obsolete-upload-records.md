@@ -1,5 +1,7 @@
 # round3 to round5: obsolete upload records refused rclone's DELETE
 
+**Later.** The expiry of round4 caused a loss, and now holds for one connection only: see [dav8](bug-dav8-delayed-cleanup-deletes-upload.md).
+
 **Finder.** A model testing the latest fixes. All three are regressions against 3236469.
 
 | ID | Symptom | Cause | State |
@@ -14,3 +16,4 @@ For round5, any lookup that finds the upload unchanged could count as its verifi
 **Cost.** A cleanup that is delayed until 10 s after a later upload deletes that upload. If a second rclone looks up and replaces a file between the first one's upload and verification, the first deletes the replacement, as in dav1.
 
 **Tests.** `TestRcloneDeletesUploadThatItHasReplaced` and `TestSuccessfulUploadExpiresEarlierFailure`. round5 is an expected failure in `TestRcloneSucceedsWhereNothingWouldBeLost`.
+A later run removed the calls of both fixes, and both tests failed with 409. `TestRcloneDeletesFileBelowDirectoryThatItHasReplaced` also fails if only the records below a directory stay.

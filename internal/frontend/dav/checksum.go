@@ -6,6 +6,7 @@ package dav
 import (
 	"crypto/md5"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -50,7 +51,8 @@ func (h *checksumHasher) getChecksums() checksums {
 	return checksums{[sha1.Size]byte(h.sha1Hash.Sum(nil)), [md5.Size]byte(h.md5Hash.Sum(nil))}
 }
 
-// addChecksums replaces a stored property of that name, which can be stale. A file that is removed gets none.
+// addChecksums replaces a stored property of that name, which can be stale. A file that is removed gets none,
+// or an error if the client requires them.
 func (e *exchange) addChecksums(properties []property, name string, info fs.FileInfo, query propertyQuery) ([]property, error) {
 	if !info.Mode().IsRegular() || !slices.Contains(query.names, checksumsName) {
 		return properties, nil
@@ -63,9 +65,14 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 		return properties, e.checkChecksumOptional(query, name, "has over 1 GiB of holes")
 	}
 	sums, err := e.loadChecksums(name, info)
-	if isMissing(err) {
+	switch {
+	case isMissing(err) && !e.requiresChecksums(query):
 		return properties, nil
-	} else if errcode.IsDamage(err) {
+	case errors.Is(err, errcode.FileDeleted): // Another file can have the name.
+		return properties, newStatusError(http.StatusServiceUnavailable, "%q was removed or replaced while it was read for its checksum", name)
+	case isMissing(err):
+		return properties, err
+	case errcode.IsDamage(err):
 		return properties, e.checkChecksumOptional(query, name, "is damaged")
 	}
 	if name == e.path {
@@ -88,7 +95,7 @@ func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason strin
 		return nil
 	}
 	return newStatusError(http.StatusForbidden, "%q %s, so it has no checksum and rclone --checksum would compare only its size; "+
-		"pass --header '%s: 1' --multi-thread-streams 0, and leave out --checksum", name, reason, omitChecksumsHeader)
+		"pass --header '%s: 1' --multi-thread-streams 0 --checksum=false", name, reason, omitChecksumsHeader)
 }
 
 // loadChecksums returns the cached checksums of listed, or else those of the file that name has now.

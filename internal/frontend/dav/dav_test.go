@@ -65,6 +65,9 @@ func (s *testServer) newRequest(method, path string, body io.Reader, headers ...
 	request, err := http.NewRequestWithContext(s.Context(), method, s.url+path, body)
 	require.NoError(s, err)
 	request.SetBasicAuth(UserName, testPassword)
+	if method == http.MethodPut && slices.Contains(headers, rcloneAgent) { // With the vendor owncloud, each upload has a time.
+		request.Header.Set(modifyTimeHeader, strconv.FormatInt(time.Now().Unix(), 10))
+	}
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}

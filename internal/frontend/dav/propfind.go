@@ -198,6 +198,10 @@ func (e *exchange) describeEntries(infos []fs.FileInfo, query propertyQuery, res
 			if err = ctx.Err(); err == nil {
 				responses[index], err = e.describeResource(path.Join(e.path, info.Name()), info, query)
 			}
+			if isMissing(err) { // The entry is omitted, unless its whole directory is gone.
+				responses[index] = ""
+				_, err = e.volume.Stat(e.ctx, e.path)
+			}
 			return err
 		})
 	}

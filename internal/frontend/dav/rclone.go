@@ -26,7 +26,17 @@ func (e *exchange) isFromRclone() bool { return strings.HasPrefix(e.request.User
 // checkRcloneVendor refuses to list files for an rclone that would compare only their sizes.
 func (e *exchange) checkRcloneVendor(query propertyQuery) error {
 	if e.isFromRclone() && (query.includesAll || query.hasName("getcontentlength")) && !slices.Contains(query.names, checksumsName) {
-		return newStatusError(http.StatusForbidden, "rclone would skip every edit that keeps a file's size; pass --webdav-vendor owncloud")
+		return newStatusError(http.StatusForbidden, "rclone would skip every edit that keeps a file's size; pass --webdav-vendor owncloud. "+
+			"With that vendor, this is a retry that has lost its body; repeat the command")
+	}
+	return nil
+}
+
+// checkRcloneUploadVendor refuses to replace name for an rclone without a vendor, which sends no time. It can list
+// nothing, so it takes every name for free.
+func (e *exchange) checkRcloneUploadVendor(name string) error {
+	if e.request.Method == http.MethodPut && e.request.Header.Get(modifyTimeHeader) == "" {
+		return newStatusError(http.StatusForbidden, "%q exists, and rclone cannot list it; pass --webdav-vendor owncloud", name)
 	}
 	return nil
 }

@@ -18,8 +18,13 @@ type failedUploads struct {
 	mutex  sync.Mutex
 	lastID uint64
 	byPath map[string][]uint64
-	// finishedIDs has, as keys, the IDs of the PUTs that have failed.
+	// finishedIDs maps the ID of each PUT that has failed to nil, or to the last successfulUpload after it.
 	finishedIDs sync.Map
+}
+
+type successfulUpload struct {
+	remoteAddress string
+	time          time.Time
 }
 
 func (f *failedUploads) addUpload(name string) (id uint64, remove func()) {
@@ -39,13 +44,13 @@ func (f *failedUploads) removeUpload(name string, id uint64) {
 	f.finishedIDs.Delete(id)
 }
 
-// expireFailures removes the finished failures of name after verificationTimeout. Until then, their DELETE can arrive.
-func (f *failedUploads) expireFailures(name string) {
+// recordSuccess notes an upload that follows the finished failures of name.
+func (f *failedUploads) recordSuccess(name, remoteAddress string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, id := range f.byPath[name] {
-		if _, isFinished := f.finishedIDs.LoadAndDelete(id); isFinished {
-			time.AfterFunc(verificationTimeout, func() { f.removeUpload(name, id) })
+		if _, isFinished := f.finishedIDs.Load(id); isFinished {
+			f.finishedIDs.Store(id, successfulUpload{remoteAddress, time.Now()})
 		}
 	}
 }
@@ -74,12 +79,20 @@ func (e *exchange) trackRcloneUpload(put func() error) error {
 	if err == nil && e.ctx.Err() == nil {
 		e.recordUpload(describeBody())
 		remove()
-		e.failedUploads.expireFailures(e.path)
+		e.failedUploads.recordSuccess(e.path, e.request.RemoteAddr)
 	} else {
 		e.failedUploads.finishedIDs.Store(id, nil)
 		time.AfterFunc(failedUploadLifetime, remove)
 	}
 	return err
+}
+
+// canBeCleanupOf is false only on the connection of a later successful upload, because any other can be that of a
+// suspended process. verificationTimeout covers concurrent uploads of one process.
+func (e *exchange) canBeCleanupOf(uploadID uint64) bool {
+	value, _ := e.failedUploads.finishedIDs.Load(uploadID)
+	success, isFound := value.(successfulUpload)
+	return !isFound || success.remoteAddress != e.request.RemoteAddr || time.Since(success.time) < verificationTimeout
 }
 
 // checkRcloneCleanup refuses one DELETE for each failed upload, and the copies that rclone has sent of it after
@@ -90,7 +103,7 @@ func (e *exchange) checkRcloneCleanup() error {
 	}
 	name := cleanPath(e.request.URL.Path) // The upload is on record under this path, and e.path is resolved by now.
 	if refusalTime, isFound := e.refusalTimes.Peek(name); !isFound || time.Since(refusalTime) >= verificationTimeout {
-		if !e.failedUploads.removeFirstMatch(name, func(uint64) bool { return true }) {
+		if !e.failedUploads.removeFirstMatch(name, e.canBeCleanupOf) {
 			return nil
 		}
 		e.refusalTimes.Add(name, time.Now())

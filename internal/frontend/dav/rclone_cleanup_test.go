@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -48,5 +49,52 @@ func TestSuccessfulUploadExpiresEarlierFailure(t *testing.T) {
 		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/early"))
 		time.Sleep(verificationTimeout)
 		require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/late"))
+	})
+}
+
+// uploadAfterFailure sends a PUT of path that fails, and one that succeeds.
+func (s *testServer) uploadAfterFailure(path string) {
+	require.Equal(s, http.StatusBadRequest, <-s.startRequest("PUT", path, iotest.ErrReader(io.ErrUnexpectedEOF), "User-Agent", rcloneAgent))
+	s.requireStatus(http.StatusCreated, "PUT", path, "new", "User-Agent", rcloneAgent)
+}
+
+func (s *testServer) deleteOnOtherConnection(path string) (status int) {
+	request := s.newRequest("DELETE", path, http.NoBody, "User-Agent", rcloneAgent)
+	request.RemoteAddr = "127.0.0.1:2"
+	response, err := s.sendRequest(request)
+	require.NoError(s, err)
+	require.NoError(s, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestDelayedCleanupKeepsAnotherRclonesUpload(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for _, delay := range []time.Duration{time.Second, 11 * time.Second, 9 * time.Minute} {
+			path := "/" + delay.String()
+			s.uploadAfterFailure(path)
+			time.Sleep(delay)
+			require.Equal(s, http.StatusConflict, s.deleteOnOtherConnection(path), "delay %v", delay)
+			s.requireContent(path, "new")
+		}
+		s.uploadAfterFailure("/expired")
+		time.Sleep(11 * time.Minute)
+		s.deleteOnOtherConnection("/expired")
+		contents := s.readIfExists("/expired")
+		knownbug.ExpectFailure(t, "dav8", func(t require.TestingT) { require.Equal(t, "new", contents) })
+	})
+}
+
+// rclone mount sends no cleanup for an upload that a later save has cancelled.
+func TestRcloneDeletesItsUploadAfterEarlierFailure(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		expectDeletion := func(status int) {
+			knownbug.ExpectFailure(t, "round4", func(t require.TestingT) { require.Equal(t, http.StatusNoContent, status) })
+		}
+		s.uploadAfterFailure("/early")
+		s.uploadAfterFailure("/late")
+		time.Sleep(5 * time.Second)
+		expectDeletion(s.sendAsRclone("DELETE", "/early"))
+		time.Sleep(verificationTimeout)
+		expectDeletion(s.deleteOnOtherConnection("/late")) // One process can have several.
 	})
 }

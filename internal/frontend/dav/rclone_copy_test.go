@@ -88,3 +88,19 @@ func TestRcloneDeletesUploadThatItHasReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestRcloneDeletesFileBelowDirectoryThatItHasReplaced(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for _, method := range []string{"DELETE", "MOVE"} {
+			directory := "/" + method + "/"
+			s.requireStatus(http.StatusCreated, "MKCOL", directory, "")
+			s.requireStatus(http.StatusCreated, "PUT", directory+"file", "old", "User-Agent", rcloneAgent)
+			require.True(s, s.verifyAsRclone(directory+"file", "old"))
+			require.Less(s, s.sendAsRclone(method, directory, "Destination", "/moved/"), http.StatusMultipleChoices)
+			s.requireStatus(http.StatusCreated, "MKCOL", directory, "")
+			s.requireStatus(http.StatusCreated, "PUT", directory+"file", "replacement")
+			require.True(s, s.verifyAsRclone(directory+"file", "replacement"))
+			require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", directory+"file"), method)
+		}
+	})
+}

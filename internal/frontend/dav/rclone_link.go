@@ -36,7 +36,7 @@ func (e *exchange) checkRcloneOutputPath() error {
 	if info.IsDir() {
 		return nil // No request of rclone replaces one.
 	}
-	return e.checkLastLookup(name)
+	return cmp.Or(e.checkLastLookup(name), e.checkRcloneUploadVendor(name))
 }
 
 // checkRcloneDeletionPath refuses a DELETE through a symbolic link, because rclone deletes the destination before a MOVE,

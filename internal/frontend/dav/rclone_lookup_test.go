@@ -1,7 +1,11 @@
 package dav
 
 import (
+	"context"
+	"encoding/xml"
+	"io/fs"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,6 +84,30 @@ func TestRcloneOverwritesOnlyItsOwnUploadAfterOutage(t *testing.T) {
 	})
 }
 
+// The verification finds the file, and then cannot read it for its checksums.
+func TestRcloneRepeatsUploadAfterUnreadableVerification(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		contents := strings.Repeat("new", 1<<20)
+		s.requireStatus(http.StatusCreated, "PUT", "/upload", contents, "User-Agent", rcloneAgent)
+		for _, node := range cluster.Storage {
+			node.Crash()
+		}
+		time.Sleep(verificationTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		response, err := s.sendRequest(s.newRequest("PROPFIND", "/upload", strings.NewReader(owncloudQuery), "User-Agent", rcloneAgent).WithContext(ctx))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.GreaterOrEqual(t, response.StatusCode, http.StatusInternalServerError)
+		for _, node := range cluster.Storage {
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		s.requireStatus(http.StatusNoContent, "PUT", "/upload", contents, "User-Agent", rcloneAgent)
+	})
+}
+
 func TestListingByAnotherRclonePermitsNoOverwrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/report", "old")
@@ -87,6 +115,47 @@ func TestListingByAnotherRclonePermitsNoOverwrite(t *testing.T) {
 		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
 		status := s.sendAsRclone("PUT", "/report")
 		knownbug.ExpectFailure(t, "share5", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
+	})
+}
+
+// After a failed listing of its destination, rclone 1.73 uploads every file, despite --ignore-existing or --update.
+func TestRcloneOverwritesNoFileAfterFailedListing(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/report", "kept")
+		s.listForRclone(http.StatusForbidden, "")
+		body, _ := s.requireStatus(http.StatusForbidden, "PUT", "/report", "stale", "User-Agent", rcloneAgent, modifyTimeHeader, "")
+		require.Contains(s, body, "--webdav-vendor owncloud")
+		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/report")) // This is rclone's cleanup.
+		s.requireContent("/report", "kept")
+		s.requireStatus(http.StatusCreated, "PUT", "/disk.img", "", "User-Agent", rcloneAgent, modifyTimeHeader, "")
+
+		require.NoError(s, s.volume.Truncate(s.Context(), "/disk.img", 2<<30))
+		s.listForRclone(http.StatusForbidden, owncloudQuery)
+		s.sendAsRclone("PUT", "/report")
+		contents := s.readIfExists("/report")
+		knownbug.ExpectFailure(t, "dav7", func(t require.TestingT) { require.Equal(t, "kept", contents) })
+	})
+}
+
+// rclone move --checksum would take an entry without a checksum for a complete copy, and delete its source.
+func TestRcloneGetsNoRemovedFileWithoutChecksum(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "MKCOL", "/inbox", "")
+		s.requireStatus(http.StatusCreated, "PUT", "/inbox/kept", "100")
+		s.requireStatus(http.StatusCreated, "PUT", "/inbox/removed", "900")
+		e := &exchange{handler: s.handler.(*handler), ctx: s.Context(), path: "/inbox", request: s.newRequest("PROPFIND", "/inbox/", nil, "User-Agent", rcloneAgent)}
+		require.NoError(s, e.routeRequest())
+		infos, err := e.listResources()
+		require.NoError(s, err)
+		query, responses := propertyQuery{names: []xml.Name{checksumsName}}, make([]string, len(infos))
+
+		require.NoError(s, s.volume.Remove(s.Context(), "/inbox/removed"))
+		require.NoError(s, e.describeEntries(infos, query, responses))
+		require.Contains(s, strings.Join(responses, ""), formatSHA1("100"))
+		require.NotContains(s, strings.Join(responses, ""), "removed")
+
+		require.NoError(s, s.volume.Rename(s.Context(), "/inbox", "/moved"))
+		require.ErrorIs(s, e.describeEntries(infos, query, responses), fs.ErrNotExist, "a moved directory must not seem empty")
 	})
 }
 

@@ -136,3 +136,18 @@ func TestRcloneMoveKeepsTime(t *testing.T) {
 		require.Equal(s, expected, s.getStoredTime("/moved"))
 	})
 }
+
+// If only the source's time has changed, rclone 1.73 sets it by a PROPPATCH. An edit of equal size follows in that second.
+func TestRcloneSyncCopiesEditInSecondOfTimeUpdate(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", modifyTimeHeader, "1")
+		sleepUntilFraction(time.Millisecond)
+		update := `<propertyupdate xmlns="DAV:"><set><prop><lastmodified>` + strconv.FormatInt(time.Now().Unix(), 10) + `</lastmodified></prop></set></propertyupdate>`
+		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
+		if editTime := time.Now().UTC(); s.getTimeForRclone("/") != editTime.Format(http.TimeFormat) {
+			s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", "User-Agent", rcloneAgent)
+		}
+		contents := s.readIfExists("/ledger")
+		knownbug.ExpectFailure(t, "remote6", func(t require.TestingT) { require.Equal(t, "900", contents) })
+	})
+}

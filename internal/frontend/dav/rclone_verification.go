@@ -117,7 +117,6 @@ func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (s
 	if !isFound || !e.isFromRclone() || !info.Mode().IsRegular() || !upload.canAwaitVerification() {
 		return e.describeResource(e.path, info, query)
 	}
-	upload.hasLookup.Store(true)
 	if e.isUploadVerification() && !upload.isReported.Swap(true) {
 		e.uploaded = upload
 		return e.describeResource(e.path, info, query)
