@@ -12,7 +12,7 @@
 
 **Cost.** round4 is wider again: a busy `rclone mount` sends its `DELETE` on another connection, and gets 409. With 12 other uploads, both versions did. A refusal is better than a loss.
 
-**Open.** Every failure expires after 10 minutes, because a killed rclone sends no cleanup. A later cleanup deletes the file.
+**Open.** Every failure expires after 10 minutes, because a killed rclone sends no cleanup. A later cleanup deletes the file, which only the test has shown.
 
 **Tests.** `TestDelayedCleanupKeepsAnotherRclonesUpload` failed before. Its last check and `TestRcloneDeletesItsUploadAfterEarlierFailure` are expected to fail.
 
