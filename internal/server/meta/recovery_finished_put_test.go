@@ -226,3 +226,22 @@ func TestRecoveryPublishesNoPartOfRestoredFile(t *testing.T) {
 		require.ErrorIs(s, err, errcode.DataMissing)
 	})
 }
+
+func TestRestoreIsNotReportedAsFinishedAfterRecovery(t *testing.T) {
+	var stream bytes.Buffer
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		require.NoError(s, s.admin.CreateVolume(s.Context(), otherVolumeName))
+		s.createInOtherShard(otherVolumeName, "file", []byte("contents"))
+		_, err := backup.Write(s.Context(), s.admin, backup.Source{VolumeName: otherVolumeName}, &stream)
+		require.NoError(s, err)
+	})
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		s.isolateReplica()
+		_, err := backup.Restore(s.Context(), s.admin, bytes.NewReader(stream.Bytes()))
+		require.NoError(s, err)
+		s.loseMajority()
+		_, err = backup.Restore(s.Context(), s.admin, &stream)
+		require.ErrorIs(s, err, errcode.Exists)
+		require.ErrorContains(s, err, "force-rejoin")
+	})
+}

@@ -68,6 +68,9 @@ func (s *service) checkFinishedRestore(ctx context.Context, request *wire.Restor
 		if suspended == nil || binary.BigEndian.Uint64(suspended) != request.Id.Volume || getRestoredBackup(reader, request.Id.Volume) != request.Id.Backup {
 			return refusal
 		}
+		if GetRepairVersion(reader) != 0 {
+			return errcode.New(errcode.Exists, "volume %q was restored from this backup, but the cluster has had a force-rejoin, which may have lost parts of it; confirm its members, and run 'backup extract' for the files", request.Begin)
+		}
 		return checkNotDeleted(reader, request.Begin, errcode.Exists)
 	})
 	if err != nil {
