@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
@@ -103,6 +104,23 @@ func createAgedDeployment(t *testing.T) (directory string) {
 		require.ErrorIs(t, err, os.ErrNotExist)
 	})
 	return directory
+}
+
+func TestAdministratorAdoptsCertificateRenewedByAnotherProcess(t *testing.T) {
+	directory := createAgedDeployment(t)
+	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory})
+	file, err := config.Load(cluster.ConfigPath())
+	require.NoError(t, err)
+	clientConfig, err := file.ClientConfig()
+	require.NoError(t, err)
+	runCommand(t, cluster, "", "cluster", "renew", "--dir", directory)
+	require.Less(t, time.Until(clientConfig.Credentials.GetCredentials().GetExpiry()), year)
+
+	// Dial runs the first of the periodic updates.
+	administrator, err := client.Dial(t.Context(), clientConfig)
+	require.NoError(t, err)
+	defer administrator.Close()
+	require.Greater(t, time.Until(clientConfig.Credentials.GetCredentials().GetExpiry()), 9*year)
 }
 
 func TestRenewalUnderLoad(t *testing.T) {

@@ -62,14 +62,21 @@ func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
 
 func (c *Client) renewCertificateIfDue(ctx context.Context) {
 	credentials := c.config.Credentials.GetCredentials()
-	if !credentials.Peer.IsMember || time.Until(credentials.GetExpiry()) > pki.RenewalPeriod {
+	if time.Until(credentials.GetExpiry()) > pki.RenewalPeriod {
 		return
 	}
-	chain, err := CallCluster(ctx, c, wire.RenewMemberCertificate, &wire.Empty{})
-	if err == nil {
-		err = c.config.Credentials.InstallCertificate(chain.Certificates)
-	}
-	if err != nil {
+	if err := c.renewCertificate(ctx, credentials); err != nil {
 		c.config.Logger.Warn("certificate was not renewed", "expiry", credentials.GetExpiry(), "error", err)
 	}
+}
+
+func (c *Client) renewCertificate(ctx context.Context, credentials *pki.Credentials) error {
+	if !credentials.Peer.IsMember { // Only 'cluster renew' can issue it, and replaces the file.
+		return c.config.Credentials.Reload()
+	}
+	chain, err := CallCluster(ctx, c, wire.RenewMemberCertificate, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	return c.config.Credentials.InstallCertificate(chain.Certificates)
 }
