@@ -195,7 +195,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	}
 	defer f.volume.CountExtension(ctx, n.id, n.kernel.getMinimumSize(), in.Size)()
 	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
-	err := f.volume.Truncate(ctx, n.id, int64(in.Size))
+	err := f.volume.Truncate(f.withLastLookupCheck(ctx, in.Pid, n), n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {
 		f.synchronizeFile(original)
 		_, _ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.

@@ -88,6 +88,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err != nil {
 			return foundEntry{}, err
 		}
+		if info.Mode.IsRegular() {
+			f.fileLookups.Add(header.Pid, lookupResult{key, info.ID, info.ChangeIndex})
+		}
 		needsAlias, err := f.recordLookup(header.Pid, key, info)
 		if info.Mode.IsDir() && !needsAlias && err == nil {
 			f.prepareDirectoryMove(header.Pid, parent, info.ID)

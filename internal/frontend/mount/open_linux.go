@@ -65,7 +65,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			var history content.WriteHistory
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
-				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) {
+				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) || errors.Is(err, content.ErrNameChanged) {
 					continue
 				}
 				if errors.Is(err, errStaleName) && occupant.waitForRemoval(info.ID) {
@@ -135,13 +135,18 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 			return info, err
 		}
 	}
-	info.Size = 0
+	info.Size, ctx = 0, f.withNameCheck(ctx, entryKey{parent.id, name})
 	return info, f.volume.Truncate(content.WithWriteHistory(ctx, info.ID, history), info.ID, 0)
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		info, hold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
+		info, sessionHold, err := f.volume.CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
+		if err != nil {
+			return info, err
+		}
+		defer sessionHold.Close()
+		hold, err := f.volume.OpenHeld(ctx, info.ID) // It makes the hold outlast the session.
 		if err == nil {
 			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
 		}

@@ -1,0 +1,30 @@
+package mount
+
+// O_TRUNC and truncate(2) are a LOOKUP and a SETATTR. If a conditional change takes the file from its name between
+// the two, the SETATTR gets ESTALE, and the kernel repeats the call once. See journal/bug-trace3-truncate-beside-conditional-change.md.
+
+import (
+	"context"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// withNameCheck returns the context for a mutation of the file that was found under key.
+func (f *fileSystem) withNameCheck(ctx context.Context, key entryKey) context.Context {
+	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
+		info, err := f.volume.Volume.Lookup(ctx, key.parent, key.name)
+		return info.ID, err
+	})
+}
+
+// withLastLookupCheck is withNameCheck for the name by which a thread has last found file. A path through /proc/PID/fd
+// has no LOOKUP, so that name can be from an earlier call. It is used once, which lets the kernel's retry succeed.
+func (f *fileSystem) withLastLookupCheck(ctx context.Context, threadID uint32, file *node) context.Context {
+	lookup, _ := f.fileLookups.Peek(threadID)
+	if lookup.file != file.id {
+		return ctx
+	}
+	f.fileLookups.Remove(threadID)
+	return f.withNameCheck(ctx, lookup.key)
+}
