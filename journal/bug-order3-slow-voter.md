@@ -15,6 +15,6 @@ transfers, the preferred leader lost each takeover to the other fast server, and
 **Cost.** While a responding voter's writes take over 0.3 s, a campaign that fails lasts up to 5 s longer. The first campaign is still lost if the slow replica has not written since its disk became slow.
 
 **Still open.** A failover can take several elections of two syncs each. In the simulation with five servers, the longest call took 22 s at 1.5 s per sync, and 5 of 50 runs had a call that failed at 2.5 s.
-With three servers none of 50 did.
+With three servers none of 50 did. Release 3236469 fails with three at 2.5 s, on real processes.
 
 **Tests.** `TestElectionWaitsForVoterWithSlowDisk`, whose first version failed in 5 of 6 cases before. `TestElectionWaitsForVoterWithVerySlowDisk` is expected to fail. On real processes, `cat` succeeded 21 s after the kill.

@@ -19,11 +19,11 @@ The report names its server and incarnation, so the second round still detects a
 **Rejected, reasoned only.** Forwarding `AddLearner` gains nothing, because the barrier arrives in Raft messages. A forwarded survey alone leaves the replica without a vote while the leader runs, so
 the leader's crash would still stop the group.
 
-**Cost.** One or two elections per group, or more if the successor's disk is slow ([survey3](bug-survey3-repeated-transfers-to-slow-disk.md)).
+**Cost.** One or two elections per group. A successor with a slow disk at first caused more ([survey3](bug-survey3-repeated-transfers-to-slow-disk.md)).
 The preferred leader stays a follower while the link is broken, or that replica's server is down. While a holder is down, each leading server makes one status call
 per second through each other voter.
 
-**Still open.** A server on an empty disk needs the cluster ID from enough peers, and that call is not forwarded. No transfer happens if no voter reaches the replica and can keep the group, or if the
+**Still open.** A server on an empty disk needs the cluster ID from enough peers, and that call is not forwarded. Release 3236469 fails in that case too. No transfer happens if no voter reaches the replica and can keep the group, or if the
 link refuses only the replica's connections. If the leader's link to that voter is slow, service can stop ([survey1](bug-survey1-broken-link-beside-slow-link.md)).
 
 **Tests.** `TestServerRegainsVoteBehindBrokenLinkToLeader`, `TestPreferredLeaderReturnsWithLinkToRestartedServer` and `TestBothEndsOfBrokenLinkRestart` failed before.

@@ -11,8 +11,9 @@ Calls to the shard still failed long after the successor had recovered.
 
 **Cost.** Each aborted transfer keeps the cluster group from accepting proposals for 600 ms, about every 7 s while the shard is cut off.
 
-**Still open**, as part of order1. Transfers can fail for as long as the successor stays that slow and the group is busy. A former leader that gets the group back
+**Still open.** Transfers can fail for as long as the successor stays that slow and the group is busy. A former leader that gets the group back
 within the 5 minutes, as by a `drain` of its successor, keeps it.
 
 **Tests.** `TestAbortedTransferForSlowLinksIsRepeated` drops two `MsgTimeoutNow`, and failed before. A first version with a slow successor passed without the fix.
 On real processes, the tester's script failed in one run before. In two runs after, the second transfer succeeded 7 s after the first.
+`TestBusyClusterGroupMovesToSlowSuccessor` and `TestClusterGroupMovesAwayFromSlowLinksAgain` are expected to fail, and did in 10 and 9 of 10 runs.

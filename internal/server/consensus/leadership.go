@@ -210,7 +210,7 @@ func (g *Group) tickElection() {
 
 	g.trackOutage()
 	isDiskStalled := g.getWriteAge() >= stalledWriteTicks
-	if g.isLeader() && isDiskStalled {
+	if g.isLeader() && isDiskStalled && !g.isAwaitingLearnerForQuorum() {
 		g.transferToFastestFollower()
 	}
 	rank := g.getRank(g.node.self)

@@ -46,6 +46,8 @@ const (
 	maxSurveyInterval = 200 * time.Millisecond
 	// surveyRoundTripCount covers the report, the request for a barrier and its commit, and a spare one.
 	surveyRoundTripCount = 4
+	// barrierTimeout outlasts a survey, because the commit of a barrier can wait for two syncs of a slow disk.
+	barrierTimeout = 2 * maxVoteWriteTicks * tickInterval
 	// idleSurveyInterval is the period at which a server that knows no leader of group 0 asks for the topology.
 	idleSurveyInterval = time.Second
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.
@@ -144,6 +146,7 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 }
 
 // requestBarrier asks leader to replicate to this learner. A failure is retried in the next round.
+// It returns when ctx ends, but a later response still counts.
 func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 	g.mutex.Lock()
 	learnerID, isDue := g.learnerID, g.isHeld.Load() && !g.isRetired && !g.isVoter
@@ -155,12 +158,20 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 	if learnerID != request.Sender.Incarnation {
 		request.LearnerId = learnerID
 	}
-	response, err := wire.AddLearner.Call(ctx, g.node.config.Pool, leader.getAddress(), request)
-	if err == nil && g.lock() {
-		if g.barrierIndex == 0 && g.learnerID == learnerID {
-			g.barrierIndex = response.BarrierIndex
+	callCtx, cancel := context.WithTimeout(g.node.ctx, barrierTimeout)
+	g.node.goroutines.Go(func() {
+		defer cancel()
+		response, err := wire.AddLearner.Call(callCtx, g.node.config.Pool, leader.getAddress(), request)
+		if err == nil && g.lock() {
+			if !g.isVoter && g.barrierIndex == 0 && g.learnerID == learnerID {
+				g.barrierIndex = response.BarrierIndex
+			}
+			g.unlock()
 		}
-		g.unlock()
+	})
+	select {
+	case <-callCtx.Done():
+	case <-ctx.Done():
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -90,6 +92,20 @@ func (g *Group) canKeepLeadership(successor *peer) bool {
 		return len(lostGroups) == 0
 	}
 	return !slices.Contains(lostGroups, int(g.index)) && g.checkLocked(func() bool { return g.findFollower(successor.id).followsClusterGroup })
+}
+
+// isAwaitingLearnerForQuorum reports whether every quorum needs this leader's disk until a responding learner votes. A transfer
+// away from that disk would then speed up no commit, and the successor may not reach the learner. A write gets two syncs of
+// the length that isSuccessor accepts. A slower disk commits no barrier in time, and only the term's end permits a survey.
+func (g *Group) isAwaitingLearnerForQuorum() bool {
+	otherVoterCount, hasLearner := 0, false
+	for _, f := range g.followers {
+		if f.isVoter && g.isResponding(f.id) {
+			otherVoterCount++
+		}
+		hasLearner = hasLearner || f.isVoter && f.learnerID != raft.None && g.isResponding(f.learnerID)
+	}
+	return hasLearner && otherVoterCount <= g.voterCount/2 && g.getWriteAge() < 2*stalledWriteTicks
 }
 
 // clearJoinedLearner permits takeovers again once this server reaches unreachableLearner and that votes. An earlier one

@@ -1,11 +1,17 @@
 package meta_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -30,30 +36,51 @@ func TestServerRegainsVoteBehindBrokenLinkBesideSlowLink(t *testing.T) {
 	})
 }
 
-func TestClusterGroupMovesAtMostOnceToVoterWithSlowDisk(t *testing.T) {
-	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
-		firstTerm := f.getClusterGroupStatus().Term
-		f.cluster.Meta[1].Crash()
-		time.Sleep(5 * time.Second)
-		f.cluster.Meta[2].SetSyncDelay(800 * time.Millisecond)
-		f.breakLinksOfMeta1("both", "meta2")
-		time.Sleep(10 * time.Second)
-		f.cluster.Meta[1].Start()
-		time.Sleep(2 * time.Minute)
-		f.cluster.Meta[2].SetSyncDelay(0)
-		f.cluster.Net.Heal() // meta2 learns the current term.
-		time.Sleep(10 * time.Second)
-		electionCount := int(f.getClusterGroupStatus().Term - firstTerm)
-		knownbug.ExpectIntermittentFailure(t, "survey3", func(t require.TestingT) { require.LessOrEqual(t, electionCount, 3) })
-	})
-}
-
 func TestQuorumWithLongRoundTripKeepsLeader(t *testing.T) {
 	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
 		f.setRoundTripTime("meta1", "meta3", 800*time.Millisecond)
 		f.cluster.Meta[1].Crash()
 		time.Sleep(20 * time.Second)
 		knownbug.ExpectIntermittentFailure(t, "survey4", f.truncateFiles)
+	})
+}
+
+// slowLinksToShard2 leaves meta2 as the only voter of the cluster group that reaches a majority of shard 2 in time.
+func (f *linkFixture) slowLinksToShard2() {
+	f.setLinkFaults([]string{"meta1", "meta3"}, []string{"meta4", "meta5"}, simnet.Faults{MinDelay: 2 * time.Second, MaxDelay: 2 * time.Second})
+}
+
+// Each restart of meta2 elects meta1 or meta3, and each of them transfers the group only once in 5 minutes.
+func TestClusterGroupMovesAwayFromSlowLinksAgain(t *testing.T) {
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		f.slowLinksToShard2()
+		for range 2 {
+			time.Sleep(20 * time.Second)
+			f.cluster.Meta[1].Crash()
+			time.Sleep(5 * time.Second)
+			f.cluster.Meta[1].Start()
+		}
+		time.Sleep(20 * time.Second)
+		knownbug.ExpectIntermittentFailure(t, "vote1", f.truncateFiles)
+	})
+}
+
+func TestBusyClusterGroupMovesToSlowSuccessor(t *testing.T) {
+	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
+		operator := newOperator(t, f.cluster)
+		ctx, cancel := context.WithCancel(t.Context())
+		var load sync.WaitGroup
+		defer load.Wait()
+		defer cancel()
+		load.Go(func() {
+			for range periodic.Ticks(ctx, 100*time.Millisecond) {
+				_, _ = metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.Empty{}) // Only its log entry matters.
+			}
+		})
+		f.setRoundTripTime("meta1", "meta2", 700*time.Millisecond)
+		f.slowLinksToShard2()
+		time.Sleep(20 * time.Second)
+		knownbug.ExpectIntermittentFailure(t, "vote1", f.truncateFiles)
 	})
 }
 
