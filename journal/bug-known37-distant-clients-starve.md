@@ -12,6 +12,6 @@ The leader delays other sessions' acquisitions until the waiter's has arrived. B
 
 **Cost.** Each reservation stops all acquisitions on its file for two round trips of the waiter, or for its timeout if that gives up.
 
-**Left.** Many writers that retry at once can still [keep a full cluster full](full-disk-retries.md). No fix was attempted. A simulation with 20 writers and staggered restarts did not show it in 3 runs, so it has no test.
+**Left.** Many writers that retry at once can still [keep a full cluster full](bug-known37-retries-keep-cluster-full.md).
 
 **Tests.** `TestDistantClientGetsBusyLock` and `TestClientOnSatelliteLinkChangesBusyInode`.

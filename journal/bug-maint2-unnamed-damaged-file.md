@@ -7,4 +7,7 @@
 **Not built.** Ending these retentions at a recovery would delete the intact files of suspended mounts. Ending only those with a lost block would delete the blocks that remain, and a mount that is killed has the same effect without a recovery.
 Both trade data for a health status. `fsck` now states the 24 hours.
 
+**Tried.** `member revoke` of the mount's member is no workaround. On real processes, 50 s after the mount was killed, it succeeded, but `fsck` or `status` still reported damage 60 s later.
+By the code, only the deadline ends the retention of an expired session whose client does not return.
+
 **Test.** `TestDamagedFileOfCrashedMountIsDeleted`, marked as a known bug.

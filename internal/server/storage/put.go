@@ -118,8 +118,13 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 // convertShortage replaces NoSpace by Overloaded, which clients retry with backoff, if compaction and the delayed
 // deletions will make room for the put.
 func (s *Server) convertShortage(err error) error {
-	if shortage, ok := errors.AsType[*fragment.ShortageError](err); ok && shortage.MissingBytes <= s.deletions.byteCount.Load() {
+	shortage, ok := errors.AsType[*fragment.ShortageError](err)
+	if !ok {
+		return err
+	}
+	if shortage.MissingBytes <= s.deletions.byteCount.Load() {
 		return errcode.New(errcode.Overloaded, "storage server %q has no space until it has freed its garbage", s.config.Name)
 	}
+	s.hasRefusedPut.Store(true)
 	return err
 }

@@ -170,7 +170,12 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 // resolveOrphans settles the fragments that the feed has not confirmed: those whose operation failed,
 // and copies that arrived after their commit.
 func (s *Server) resolveOrphans(ctx context.Context) error {
-	putBefore := s.config.WallClock().Add(-s.config.OrphanAge)
+	putBefore := s.config.WallClock()
+	// The copies of refused writes can be what fills this server. If they stayed for OrphanAge, retries would fill
+	// each server in turn, and no two would have space at once.
+	if !s.hasRefusedPut.Swap(false) {
+		putBefore = putBefore.Add(-s.config.OrphanAge)
+	}
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListUnconfirmed(after, putBefore, pageSize)
 	}

@@ -82,6 +82,8 @@ type Server struct {
 	peers     peerHistory
 	// listedGroupCount counts the reconciliations that digests did not settle.
 	listedGroupCount atomic.Uint64
+	// hasRefusedPut is set if a put has failed with NoSpace since the last pass of resolveOrphans.
+	hasRefusedPut atomic.Bool
 
 	activePuts    atomic.Int64
 	stalls        stallDetector
