@@ -22,7 +22,10 @@ func (f *File) readAtFinalOffsets(ctx context.Context, destination []byte, offse
 	if err != nil || !result.hasMovableAppend || uint64(offset+int64(len(destination))-1)/format.BlockSize+1 < result.committedBlockCount {
 		return result, err
 	}
-	if b := f.volume.findBuffer(f.id); b != nil && !b.hasSplitAppends.Load() {
+	if b := f.volume.findBuffer(f.id); b != nil {
+		if b.hasSplitAppends.Load() {
+			return result, nil
+		}
 		if err := b.changeGate.Acquire(ctx, 1); err != nil {
 			return readResult{}, err
 		}

@@ -81,8 +81,10 @@ func TestReadDoesNotSeparatePartsOfAppend(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.file.ExpectSplitAppends()
 		f.apply(content.NewAppend([]byte("first")))
-		_, err := f.file.ReadAtFinalOffsets(f.Context(), make([]byte, 1), 0)
+		buffer := make([]byte, 100)
+		byteCount, err := f.file.ReadAtFinalOffsets(f.Context(), buffer, 0)
 		require.NoError(f, err)
+		require.Equal(f, "first", string(buffer[:byteCount]))
 		require.True(f, f.file.TryJoinBatch(f.Context(), content.NewAppend([]byte("second"))))
 	})
 }
