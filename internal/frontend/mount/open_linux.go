@@ -64,6 +64,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		for {
 			var history content.WriteHistory
 			info, err := f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
+			hasEffect := err == nil || in.Flags&syscall.O_TRUNC != 0
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
 				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) || errors.Is(err, content.ErrNameChanged) {
 					continue
@@ -79,6 +80,8 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err == nil {
 				out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
 				f.handles.get(out.Fh).file.IncludeCommit(&history)
+			} else if hasEffect && !errors.Is(err, errcode.FileDeleted) {
+				err = errcode.NewOutcomeUnknown(err)
 			}
 			return info, err
 		}
