@@ -147,7 +147,7 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 			return spare.contents, nil
 		}
 	}
-	contents, err := t.contents.CreateContent(ctx, c.id, c.inode.Data)
+	contents, err := t.createContents(ctx, c.id, c.inode.Data)
 	if errors.Is(err, errcode.OutcomeUnknown) {
 		// Whatever became of the contents, no inode refers to them.
 		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)
@@ -199,6 +199,14 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 		return err
 	}, entries...)
 	if err != nil {
+		switch {
+		case !mode.IsRegular():
+		case errors.Is(err, errcode.Exists), errors.Is(err, errContentsKeyRetired): // The shard or createInode deletes the contents.
+		case errors.Is(err, errCreatorReplaced): // Their commit may have restarted under the new session.
+			t.discardContents(c.id, t.volume.Client.GetLastSessionID())
+		default:
+			t.discardContents(c.id, c.sessionID)
+		}
 		return Info{}, err
 	}
 	t.recentInodes.Add(c.id, view.Inode)

@@ -85,7 +85,7 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 // is that of an expired session, so takeSpareFile discards the file.
 func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
 	id, keyEpoch := t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
-	contents, err := t.contents.CreateContent(ctx, id, nil)
+	contents, err := t.createContents(ctx, id, nil)
 	s := &t.spares
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -112,8 +112,7 @@ func (t *Tree) expireSpareFile(id format.FileID) {
 	}
 }
 
-// deleteSpareFile gives an unused spare file an inode without a name, and closes that, in the background. After a
-// failure, it ends with the session.
+// deleteSpareFile gives an unused spare file an inode without a name, and closes that, in the background.
 func (t *Tree) deleteSpareFile(spare spareFile) {
 	t.volume.Client.StartTask(func(ctx context.Context) {
 		c := &creation{holdToken: rand.Uint64(), spare: &spare}
