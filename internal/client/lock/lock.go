@@ -18,6 +18,7 @@ type Manager struct {
 	table    *Table
 	volume   *session.Volume
 	refusals refusalCounts
+	freezes  sharedFreezes
 }
 
 // NewManager returns the Manager of volume, which must belong to the client of table.

@@ -53,19 +53,32 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 	if err != nil {
 		return err
 	}
-	for _, condition := range conditions {
-		if expected := condition.Expected; expected != nil && expected.Mode.IsRegular() {
+	files := listExpectedFiles(conditions)
+	for index, expected := range files {
+		if index == 0 || expected.ID != files[index-1].ID {
 			unfreeze, err := t.locks.Freeze(ctx, expected.ID)
 			defer unfreeze()
-			if err == nil {
-				err = t.checkPlaintextUnchanged(ctx, expected)
-			}
 			if err != nil {
 				return err
 			}
 		}
+		if err := t.checkPlaintextUnchanged(ctx, expected); err != nil {
+			return err
+		}
 	}
 	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: conditions, sessionID: sessionID}))
+}
+
+// listExpectedFiles returns the regular files of conditions by ascending ID. A freeze can wait for others to end, so
+// calls with different orders would wait for each other.
+func listExpectedFiles(conditions []EntryCondition) (files []*Info) {
+	for _, condition := range conditions {
+		if expected := condition.Expected; expected != nil && expected.Mode.IsRegular() {
+			files = append(files, expected)
+		}
+	}
+	slices.SortFunc(files, func(a, b *Info) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	return files
 }
 
 func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) error {

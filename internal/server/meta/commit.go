@@ -55,6 +55,9 @@ func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.C
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
 		return
 	}
+	if request.Lease == 0 && !request.Create {
+		finish = target.addCommitReservation(key, request.Operation.GetSession(), finish)
+	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		s.proposeCommit(target, request, revocationCount, shareAnswer{}, finish)
 	} else {

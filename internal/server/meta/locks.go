@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -69,6 +70,22 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 	target.group.ProposeAsync(command, finish)
 }
 
+// assumedRoundTripMicroseconds stands for the round trip of a direct commit's client, which the request does not state.
+const assumedRoundTripMicroseconds = 1_000_000
+
+// addCommitReservation wraps the reply to a direct commit. After a freeze has refused it, new freezes wait for its
+// next copy, because overlapping ones would refuse every copy. A commit under a lease has combine's freezeDelay instead.
+func (s *shard) addCommitReservation(key content.FileKey, sessionID uint64, reply func(*wire.CommitResponse, error)) func(*wire.CommitResponse, error) {
+	return func(response *wire.CommitResponse, err error) {
+		if errors.Is(err, content.ErrFileFrozen) {
+			s.commitReservations.TryReserve(key, sessionID, assumedRoundTripMicroseconds)
+		} else {
+			s.commitReservations.Release(key, sessionID)
+		}
+		reply(response, err)
+	}
+}
+
 // findFreezeDelay returns nil unless request starts a freeze that must wait for a writer. A session that has a
 // freeze is never delayed, because it could not end that one meanwhile.
 func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRequest) <-chan struct{} {
@@ -76,6 +93,9 @@ func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRe
 		return nil
 	}
 	ended := s.queues.FindFreezeDelay(key)
+	if ended == nil {
+		ended = s.commitReservations.FindConflict(key, 0) // The freezes of the writer's own session wait too.
+	}
 	if ended == nil {
 		return nil
 	}

@@ -27,6 +27,8 @@ type shard struct {
 	feedCache        *content.FeedCache
 	lockWatchers     lock.Watchers
 	lockReservations reservation.Table[content.FileKey]
+	// commitReservations delays new freezes of the files whose direct commits a freeze has refused.
+	commitReservations reservation.Table[content.FileKey]
 
 	// repairedRecoveryNumber is that of the last recovery whose repair a commit has found complete, or 0.
 	repairedRecoveryNumber atomic.Uint32

@@ -1,10 +1,15 @@
 package content
 
 import (
+	"fmt"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
+
+// ErrFileFrozen refuses a commit, which the client then sends again.
+var ErrFileFrozen error = errcode.New(errcode.Overloaded, "frozen for a conditional change of names")
 
 // SetFrozen sets whether a file refuses commits, and with isCounted adds 1 to its freeze count. It ignores a file that
 // does not exist.
@@ -30,10 +35,9 @@ func (s Shard) FindEndedFreezes(reader kv.Reader, key FileKey) *wire.FreezeCount
 	return nil
 }
 
-// checkNotFrozen returns an error on which the client sends its request again.
 func (f *file) checkNotFrozen() error {
 	if f.record.Frozen {
-		return errcode.New(errcode.Overloaded, "file %s is frozen for a conditional change of names", f.key.File)
+		return fmt.Errorf("file %s is %w", f.key.File, ErrFileFrozen)
 	}
 	return nil
 }

@@ -1,0 +1,98 @@
+package namespace_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// runSlowConditionalChange keeps the files with names frozen for duration. It ignores a failed condition.
+func runSlowConditionalChange(ctx context.Context, volume *client.Volume, names []string, duration time.Duration) error {
+	var conditions []namespace.EntryCondition
+	for _, name := range names {
+		info, err := volume.Lookup(ctx, format.RootID, name)
+		if err != nil {
+			return err
+		}
+		conditions = append(conditions, namespace.EntryCondition{Parent: format.RootID, Name: name, Expected: &info})
+	}
+	err := volume.ChangeIf(ctx, conditions, func(context.Context) error {
+		time.Sleep(duration)
+		return nil
+	})
+	if errors.Is(err, errcode.Conflict) {
+		return nil
+	}
+	return err
+}
+
+func TestOnlyWriterFinishesBesideOverlappingConditionalChanges(t *testing.T) {
+	for testName, test := range map[string]struct {
+		clientCount int
+		nameLists   [][]string
+	}{
+		"many clients":    {6, [][]string{{"a"}}},
+		"one client":      {1, [][]string{{"a"}}},
+		"opposite orders": {6, [][]string{{"a", "b"}, {"b", "a"}}},
+		"repeated file":   {1, [][]string{{"a", "a"}}},
+	} {
+		t.Run(testName, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				ctx, writer := t.Context(), cluster.OpenVolume("writer")
+				var files []format.FileID
+				for _, name := range []string{"a", "b"} {
+					files = append(files, clienttest.CreateInode(t, writer, format.RootID, name, namespace.NewInode{Data: []byte("00")}).ID)
+				}
+				var isDone atomic.Bool
+				var changers, writers errgroup.Group
+				var volumes []*client.Volume
+				for index := range test.clientCount {
+					volumes = append(volumes, cluster.OpenVolume(fmt.Sprint("changer", index)))
+				}
+				for index := range 6 {
+					changers.Go(func() (err error) {
+						for err == nil && !isDone.Load() {
+							startTime := time.Now()
+							err = runSlowConditionalChange(ctx, volumes[index%len(volumes)], test.nameLists[index%len(test.nameLists)], time.Duration(70+7*index)*time.Millisecond)
+							assert.Less(t, time.Since(startTime), 1500*time.Millisecond, "duration of a conditional change")
+						}
+						return err
+					})
+				}
+				for _, file := range files {
+					writers.Go(func() (err error) {
+						byPath := content.WithNameCheck(ctx, func(context.Context) (format.FileID, error) { return file, nil })
+						for offset, writeContext := range []context.Context{ctx, byPath} {
+							time.Sleep(time.Second)
+							startTime := time.Now()
+							err = errors.Join(err, writer.WriteAt(writeContext, file, []byte("1"), int64(offset)))
+							assert.Less(t, time.Since(startTime), 5*time.Second, "duration of a write")
+						}
+						return err
+					})
+				}
+				assert.NoError(t, writers.Wait())
+				isDone.Store(true)
+				require.NoError(t, changers.Wait())
+				for _, file := range files {
+					require.Equal(t, "11", readShortFile(t, volumes[0], file))
+				}
+			})
+		})
+	}
+}
