@@ -2,30 +2,52 @@ package namespace
 
 import (
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// optimisticAttemptCount is the number of conflicts after which a change of attributes reserves its inode.
+// optimisticAttemptCount is the number of conflicts after which a change reserves its inode or entries.
 const optimisticAttemptCount = 3
 
-// retryInodeChange is retryOnConflict for the attributes of one inode. Without a reservation, a client
-// would lose every round to nearer ones for as long as they keep changing that inode.
+// retryInodeChange is retryWithReservations for the attributes of one inode.
 func (t *Tree) retryInodeChange(ctx context.Context, id format.FileID, attempt func(context.Context) error) error {
+	return t.retryWithReservations(ctx, func() []format.FileID { return []format.FileID{id} }, attempt)
+}
+
+// retryEntryChange is retryWithReservations for a change that depends on the children of entries.
+func (t *Tree) retryEntryChange(ctx context.Context, entries []entryName, attempt func(context.Context) error) error {
+	return t.retryWithReservations(ctx, func() (ids []format.FileID) {
+		keys := t.volume.Keys()
+		for _, entry := range entries {
+			ids = append(ids, wire.DeriveEntryReservationID(entry.parent[:], keys.File(entry.parent).HashName(entry.name, keys.Epoch())))
+		}
+		slices.SortFunc(ids, func(a, b format.FileID) int { return slices.Compare(a[:], b[:]) })
+		return ids
+	}, attempt)
+}
+
+// retryWithReservations is retryOnConflict, and reserves the result of listIDs after optimisticAttemptCount conflicts.
+// Otherwise a client would lose every round to nearer ones for as long as they keep making changes.
+func (t *Tree) retryWithReservations(ctx context.Context, listIDs func() []format.FileID, attempt func(context.Context) error) error {
 	var attemptCount int
+	var reservedIDs []format.FileID
 	err := t.retryOnConflict(ctx, func(ctx context.Context) error {
 		if attemptCount++; attemptCount > optimisticAttemptCount {
+			reservedIDs = listIDs()
+		}
+		for _, id := range reservedIDs {
 			t.updateReservation(ctx, &wire.ReserveInodeRequest{File: id[:]})
 		}
 		return attempt(ctx)
 	})
-	if attemptCount > optimisticAttemptCount {
+	for _, id := range reservedIDs {
 		// A stored change has ended the reservation, but the last attempt may have stored nothing.
 		releaseContext, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
-		defer cancel()
 		t.updateReservation(releaseContext, &wire.ReserveInodeRequest{File: id[:], Release: true})
+		cancel()
 	}
 	return err
 }

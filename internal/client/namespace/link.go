@@ -72,7 +72,11 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 	}
 	source, destination := entryName{oldParent, oldName}, entryName{newParent, newName}
 	// A sealed name binds its child, so the children must be known first.
-	return t.retryOnConflict(ctx, func(ctx context.Context) error {
+	movedEntries := []entryName{source}
+	if flags == RenameExchange {
+		movedEntries = append(movedEntries, destination)
+	}
+	return t.retryEntryChange(ctx, movedEntries, func(ctx context.Context) error {
 		var destinationChild format.FileID
 		sourceChild, err := t.predictChild(ctx, source)
 		if err == nil && flags == RenameExchange {

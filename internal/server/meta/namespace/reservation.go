@@ -9,7 +9,21 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// reserveInode lets a client that keeps losing the compare-and-swap of an inode's attributes win one.
+// listReservationKeys returns the keys of the reservations that delay a validated request.
+func listReservationKeys(request *wire.ChangeNamespaceRequest) (keys []address) {
+	volume, rename := format.VolumeID(request.Volume), request.GetRename()
+	if set := request.GetSetAttributes(); set != nil {
+		return []address{{volume, format.FileID(set.File)}}
+	}
+	for _, entry := range []*wire.EntryKey{request.GetCreate().GetKey(), request.GetLink().GetKey(), request.GetRemove().GetKey(), rename.GetSource(), rename.GetDestination()} {
+		if entry != nil {
+			keys = append(keys, address{volume, wire.DeriveEntryReservationID(entry.Parent, entry.NameHash)})
+		}
+	}
+	return keys
+}
+
+// reserveInode lets a client that keeps losing the compare-and-swap of an inode's attributes, or of a rename, win one.
 func (s *service) reserveInode(ctx context.Context, _ rpc.Peer, request *wire.ReserveInodeRequest) (*wire.Empty, error) {
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.File)); err != nil {
 		return nil, err

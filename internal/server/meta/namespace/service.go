@@ -97,9 +97,9 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if err := s.checkSpace(ctx, request); err != nil {
 		return nil, err
 	}
-	set := request.GetSetAttributes()
-	if set != nil {
-		s.reservations.AwaitRelease(ctx, address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+	reservationKeys := listReservationKeys(request)
+	for _, key := range reservationKeys {
+		s.reservations.AwaitRelease(ctx, key, request.Operation.GetSession())
 	}
 	namedContents, err := s.readNamedContents(ctx, request)
 	if err != nil {
@@ -115,12 +115,12 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if err != nil {
 		return nil, err
 	}
-	if set != nil {
-		s.reservations.Release(address{format.VolumeID(request.Volume), format.FileID(set.File)}, request.Operation.GetSession())
+	for _, key := range reservationKeys {
+		s.reservations.Release(key, request.Operation.GetSession())
 	}
 	view := cmp.Or(applied.view, &wire.InodeView{})
 	view.ChangedInodes = applied.changedInodes
-	if request.GetLink() != nil || set != nil && !set.Extended {
+	if set := request.GetSetAttributes(); request.GetLink() != nil || set != nil && !set.Extended {
 		if err := s.joinStates(ctx, treeVersion{volume: request.Volume}, view); err != nil {
 			// The change has applied, and any other code would tell the client that it has not.
 			return nil, errcode.New(errcode.Unavailable, "read the state of inode %x: %v", view.File, err)
