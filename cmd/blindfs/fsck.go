@@ -78,12 +78,16 @@ type fsckState struct {
 	PathsWithoutContents [][]byte            `json:"paths_without_contents"`
 	// SessionID is of a session at the start of the check. It shows whether a recovery has happened since.
 	SessionID uint64 `json:"session_id"`
+	// SkippedVolumes has the IDs of the volumes that were deleted during a part of the check.
+	SkippedVolumes map[uint64]bool `json:"skipped_volumes,omitempty"`
 }
 
 // fsckVolume is a volume that existed when the check began. opened is nil if the client cannot open it.
 type fsckVolume struct {
 	name   string
 	opened *client.Volume
+	// wasDeleted is set by checkDeleted.
+	wasDeleted *atomic.Bool
 }
 
 type fsckVolumes map[uint64]fsckVolume
@@ -190,17 +194,22 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 	var roots []fsckDirectoryPage
 	var volumeProblems []string
 	volumes := fsckVolumes{}
-	err := c.visitVolumes(ctx, func(volume *wire.Volume) error {
-		volumes[volume.Id] = fsckVolume{name: volume.Name}
+	deleted, err := c.listDeletedVolumes(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.visitVolumes(ctx, func(volume *wire.Volume) error {
+		wasDeleted := new(atomic.Bool)
+		volumes[volume.Id] = fsckVolume{volume.Name, nil, wasDeleted}
 		if c.config.Identity == nil {
 			return nil
 		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
-			volumes[volume.Id] = fsckVolume{volume.Name, opened}
+			volumes[volume.Id] = fsckVolume{volume.Name, opened, wasDeleted}
 			roots = append(roots, fsckDirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
 			names, err := opened.ListIncompleteSnapshots(ctx)
-			if err != nil && c.isVolumeDeleted(ctx, volume.Name, volume.Id) {
+			if err != nil && volumes.checkDeleted(ctx, c, volume.Id) {
 				return nil
 			}
 			for _, name := range names {
@@ -221,6 +230,9 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 	if _, err := state.resetAfterRecovery(ctx, c); err != nil {
 		return err
 	}
+	if err := state.resetAfterUndeletion(ctx, c, volumes, deleted); err != nil {
+		return err
+	}
 
 	pool := rpc.NewPool(c.config.Network)
 	defer pool.Close()
@@ -232,7 +244,7 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 				return err
 			}
 		}
-		if isListed && !lacksKeys.Load() && !c.isVolumeDeleted(ctx, volume.name, blocks.Volume) {
+		if isListed && !lacksKeys.Load() && !volumes.checkDeleted(ctx, c, blocks.Volume) {
 			lacksKeys.CompareAndSwap(false, ctx.Err() == nil) // A canceled page is checked again.
 		}
 		return nil
@@ -240,6 +252,7 @@ func (c *connection) checkCluster(ctx context.Context, state *fsckState, checkpo
 	var saveTime time.Time
 	saveProgress := func() error {
 		state.HasUnauthenticatedBlocks = state.HasUnauthenticatedBlocks || lacksKeys.Load()
+		state.recordDeletions(volumes)
 		if time.Since(saveTime) < fsckCheckpointInterval {
 			return nil
 		}
@@ -293,8 +306,10 @@ func (s *fsckState) finishCheck(ctx context.Context, c *connection, volumes fsck
 	isReset, err := s.resetAfterRecovery(ctx, c)
 	if isReset {
 		return errcode.New(errcode.Conflict, "a force-rejoin has happened during the check; repeat it")
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.checkNoUndeletion(ctx, c, volumes)
 }
 
 // checkDirectoryPages reads the last PendingPages concurrently, which authenticates their names, attributes
@@ -309,7 +324,7 @@ func (s *fsckState) checkDirectoryPages(ctx context.Context, c *connection, volu
 		tasks.Go(func() {
 			entries, nextCursor, err := page.readEntries(ctx, volumes)
 			isSuspect := err != nil || slices.ContainsFunc(entries, func(entry namespace.Entry) bool { return entry.Info.CheckContents() != nil })
-			if volume, isListed := volumes[page.Volume]; isSuspect && isListed && c.isVolumeDeleted(ctx, volume.name, page.Volume) {
+			if _, isListed := volumes[page.Volume]; isSuspect && isListed && volumes.checkDeleted(ctx, c, page.Volume) {
 				return
 			}
 			mutex.Lock()

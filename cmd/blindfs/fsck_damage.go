@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -189,11 +188,4 @@ func (s *fsckState) listDamagedVolumes(volumes []*wire.Volume) (names []string) 
 		}
 	}
 	return names
-}
-
-// isVolumeDeleted reports whether the cluster has confirmed that the volume no longer exists. The failures of
-// reads from it are then no damage.
-func (c *connection) isVolumeDeleted(ctx context.Context, name string, id uint64) bool {
-	stored, err := callCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
-	return errors.Is(err, errcode.NotFound) || err == nil && stored.Id != id
 }

@@ -28,7 +28,7 @@ func (s *fsckState) checkSnapshotContents(ctx context.Context, c *connection, vo
 		if !format.IsRecoveryBetween(0, sessionID) && len(s.PathsWithoutContents) == 0 {
 			return nil
 		}
-		if err := s.checkVolumeSnapshots(ctx, volume); err != nil && !c.isVolumeDeleted(ctx, volume.name, id) {
+		if err := s.checkVolumeSnapshots(ctx, volume); err != nil && !volumes.checkDeleted(ctx, c, id) {
 			return err
 		}
 	}
