@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -95,11 +96,14 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 			return err
 		}
 		renewed, err := authority.Renew(current, rpc.Peer{Role: t.role, Name: t.name}, i.credentials.CheckRevocation)
-		if err == nil {
-			metaclient.RecordEffect(ctx)
-			_, err = i.syncServer(ctx, t, renewed)
+		if err != nil {
+			return err
 		}
-		return err
+		metaclient.RecordEffect(ctx)
+		if current, err = i.syncServer(ctx, t, renewed); err != nil {
+			return err
+		}
+		return checkReplacement(current, renewed)
 	})
 	// If no server accepts a certificate with this machine's date, the caller's own would lock it out.
 	if err != nil || !slices.ContainsFunc(outcomes, func(outcome Outcome) bool { return outcome.Err == nil }) {
@@ -110,7 +114,21 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 	if err != nil {
 		return outcomes, err
 	}
-	return outcomes, i.credentials.InstallCertificate([][]byte{renewed})
+	if err := i.credentials.InstallCertificate([][]byte{renewed}); err != nil {
+		return outcomes, err
+	}
+	return outcomes, checkReplacement(i.credentials.GetCredentials().GetCertificate().Raw, renewed)
+}
+
+// checkReplacement fails if a node has kept its current certificate because that expires after the renewed one.
+func checkReplacement(encodedCurrent, encodedRenewed []byte) error {
+	current, currentErr := x509.ParseCertificate(encodedCurrent)
+	renewed, renewedErr := x509.ParseCertificate(encodedRenewed)
+	if err := errors.Join(currentErr, renewedErr); err != nil || !current.NotAfter.After(renewed.NotAfter) {
+		return err
+	}
+	return errcode.New(errcode.Conflict, "the certificate of %q was not replaced, because it expires %v after the new one; correct this machine's clock, or wait that long",
+		current.Subject.CommonName, current.NotAfter.Sub(renewed.NotAfter))
 }
 
 func (i *Issuer) syncServer(ctx context.Context, t target, certificate []byte) (current []byte, err error) {

@@ -31,3 +31,24 @@ func TestRenewalWithFutureClockKeepsOwnCertificate(t *testing.T) {
 	})
 	runCommand(t, cluster, "", "ls", "/")
 }
+
+func TestRenewalReportsCertificatesThatServersKeep(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{})
+	file, err := config.Load(cluster.ConfigPath())
+	require.NoError(t, err)
+	wrongTime := time.Now().Add(-30 * time.Minute)
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(wrongTime))
+		clientConfig, err := file.ClientConfig()
+		require.NoError(t, err)
+		issuer, err := deployment.OpenIssuer(cluster.Directory(), clientConfig.Credentials, clientConfig.MetaAddresses)
+		require.NoError(t, err)
+		defer issuer.Close()
+		outcomes, err := issuer.RenewCertificates(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, outcomes)
+		for _, outcome := range outcomes {
+			require.ErrorContains(t, outcome.Err, "was not replaced", outcome.ServerName)
+		}
+	})
+}
