@@ -64,7 +64,7 @@ func (g *FeatureGate) refreshCache(reader kv.Reader) error {
 func (s *service) raiseMetaFeatureLevel(ctx context.Context) {
 	gate := NewFeatureGate(s.node)
 	for range periodic.Ticks(ctx, s.config.TickInterval) {
-		if gate.HasLevel(format.CurrentFeatureLevel) {
+		if gate.HasLevel(format.CurrentFeatureLevel) && s.retireRestoredKeys(ctx) == nil {
 			return
 		}
 		level, err := s.queryMetaFeatureLevel(ctx)

@@ -93,6 +93,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 		result.err = errcode.New(errcode.Conflict, "volume %016x was changed after force-rejoin, so its members need a new key epoch, which this client does not start; upgrade this client", id.Volume)
 	case request.Confirm:
 		result.err = confirmMembers(tx, id.Volume, request.RetireKey)
+	case request.RetireKey && request.Publish == nil: // Only retireRestoredKeys proposes this.
+		applyRetireRestoredKey(tx, id.Volume)
 	case request.Begin != "":
 		if result.isResumed = inProgress == nil; !result.isResumed {
 			result.err = beginRestore(tx, id, request.Begin)
