@@ -7,11 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -49,4 +52,36 @@ func TestRevokedAdministratorCannotForceRejoin(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAdministratorWhoseRevocationWasLostCannotConfirm(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		revokeOperator := func() {
+			_, err := metaclient.Call(t.Context(), s.admin.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "revoked"})
+			require.NoError(t, err)
+		}
+		confirmAsOperator := func() error {
+			network := cluster.Net.NewHost(s.newName("revoked"), rpc.Peer{Role: rpc.RoleClient, Name: "revoked"})
+			operator, err := client.Dial(t.Context(), client.Config{MetaAddresses: cluster.GetMetaAddresses(), Network: network})
+			if err != nil {
+				return err
+			}
+			defer operator.Close()
+			return backup.ConfirmMembers(t.Context(), operator, simcluster.VolumeName, func([]*wire.Approval) error { return nil })
+		}
+		time.Sleep(5 * time.Second)
+		cluster.Meta[0].Crash()
+		revokeOperator()
+		require.ErrorIs(t, confirmAsOperator(), errcode.PermissionDenied)
+		cluster.Meta[1].Crash()
+		cluster.Meta[2].Crash()
+		s.forceRejoin(cluster.Meta[1:])
+
+		err := confirmAsOperator()
+		knownbug.ExpectFailure(t, "oper10", func(t require.TestingT) { require.ErrorIs(t, err, errcode.PermissionDenied) })
+		revokeOperator()
+		require.ErrorIs(t, confirmAsOperator(), errcode.PermissionDenied)
+	})
 }
