@@ -59,6 +59,8 @@ type fsckAuthentication struct {
 	ReadableSnapshots []string `json:"damaged_snapshots_with_intact_paths,omitempty"`
 	// DamagedDeletedVolumes are deleted, not yet purged, and have an unreadable block.
 	DamagedDeletedVolumes []string `json:"damaged_deleted_volumes,omitempty"`
+	// DamagedUnlistedVolumes are the IDs of other volumes with an unreadable block, such as those of unfinished restores.
+	DamagedUnlistedVolumes []string `json:"damaged_unlisted_volumes,omitempty"`
 	// MetadataProblems describe keyrings, names, attributes and lengths that do not authenticate.
 	MetadataProblems []string `json:"metadata_problems"`
 	// HasUnauthenticatedBlocks is set if a volume with blocks was checked without its keys.
@@ -417,6 +419,9 @@ func (r *fsckReport) print(output io.Writer) error {
 	}
 	for _, name := range r.DamagedDeletedVolumes {
 		fmt.Fprintln(output, "damaged deleted volume:", escapeText(name))
+	}
+	for _, id := range r.DamagedUnlistedVolumes {
+		fmt.Fprintln(output, "damaged unlisted volume:", escapeText(id), "(finish its restore, if it has one, and repeat the check)")
 	}
 	for _, problem := range r.MetadataProblems {
 		fmt.Fprintln(output, "damaged metadata:", escapeText(problem))

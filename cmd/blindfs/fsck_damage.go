@@ -51,7 +51,7 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 // nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
 // false if a damaged file has a name that the traversal has missed.
 func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
-	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.UnnamedFileCount = nil, nil, nil, 0
+	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.DamagedUnlistedVolumes, s.UnnamedFileCount = nil, nil, nil, nil, 0
 	if isComplete, err = s.confirmPathsWithoutContents(ctx, volumes); err != nil {
 		return false, err
 	}
@@ -62,6 +62,9 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 	for _, file := range slices.Sorted(maps.Keys(s.Blocks.Report.LostFiles)) {
 		lost := s.Blocks.Report.LostFiles[file]
 		id := uint64(lost.Volume)
+		if _, isListed := volumes[id]; !isListed && !s.SkippedVolumes[id] {
+			s.DamagedUnlistedVolumes = append(s.DamagedUnlistedVolumes, fmt.Sprintf("%016x", id))
+		}
 		volume := volumes[id].opened
 		if volume == nil {
 			continue
@@ -91,6 +94,8 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 	slices.Sort(s.DamagedFiles)
 	s.DamagedFiles = slices.Compact(s.DamagedFiles)
 	slices.Sort(s.DamagedSnapshots)
+	slices.Sort(s.DamagedUnlistedVolumes)
+	s.DamagedUnlistedVolumes = slices.Compact(s.DamagedUnlistedVolumes)
 	return isComplete, nil
 }
 

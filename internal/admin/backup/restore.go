@@ -129,7 +129,8 @@ func (r *importer) getShard(window *wire.BackupWindow) uint32 {
 }
 
 // settleWindow waits until a window is mapped, or no storage server has its blocks. Blocks that an
-// earlier attempt put but did not map are garbage, and their deletion must precede a new put.
+// earlier attempt put but did not map are garbage, and their deletion must precede a new put. A server that
+// returns with them later has the same bytes, and erases at most its own copy, while the window is unmapped.
 func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) (isMapped bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, orphanTimeout)
 	defer cancel()
@@ -142,7 +143,7 @@ func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) 
 			return err == nil, err
 		}
 		request := &wire.GetRequest{Ranges: []*wire.FragmentRange{newFragmentRange(r.id.Volume, window.File, remaining[0])}}
-		if err := r.client.Storage().Get(ctx, request, func([]byte) error { return nil }); errors.Is(err, errcode.DataMissing) {
+		if err := r.client.Storage().ProbeBlocks(ctx, request); errors.Is(err, errcode.DataMissing) {
 			remaining = remaining[1:]
 		} else if !backoff.Wait(ctx) {
 			return false, errcode.New(errcode.Unavailable, "blocks of file %x from an earlier restore remain after %v; is it still running?", window.File, orphanTimeout)

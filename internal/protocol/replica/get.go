@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,6 +34,20 @@ func WithPrediction(ctx context.Context) context.Context {
 // key cannot condemn good copies. If no replica has acceptable data under the latest map, the error is
 // that of verify, or Corrupt, or DataMissing. Otherwise Get retries until ctx ends.
 func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
+	return c.getLocated(ctx, request, verify, locateRange)
+}
+
+// ProbeBlocks is a Get for a caller that will put the blocks if the error is DataMissing. It does not wait for the
+// previous servers of a group that are down, since they get no put and may never return.
+func (c *Client) ProbeBlocks(ctx context.Context, request *wire.GetRequest) error {
+	return c.getLocated(ctx, request, func([]byte) error { return nil }, func(cluster *wire.ClusterInfo, blocks *wire.FragmentRange) location {
+		l := locateRange(cluster, blocks)
+		l.previous = slices.DeleteFunc(l.previous, (*wire.StorageServer).GetDown)
+		return l
+	})
+}
+
+func (c *Client) getLocated(ctx context.Context, request *wire.GetRequest, verify func([]byte) error, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) error {
 	for _, blocks := range request.GetRanges() {
 		if err := validateRange(blocks); err != nil {
 			return err
@@ -45,7 +60,7 @@ func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(
 	if err != nil {
 		return err
 	}
-	r := reader{client: c, location: locateRange(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}
+	r := reader{client: c, location: locate(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}
 	if r.isPrediction = ctx.Value(predictionKey{}) != nil; r.isPrediction && len(r.location.current) > 0 {
 		if _, err = r.readHedged(ctx, request, verify); err != nil && ctx.Err() != nil {
 			return retry.NewTimeoutError(ctx, "get blocks from a storage server", err)
@@ -63,7 +78,7 @@ func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(
 			return err
 		}
 		if err == nil {
-			if latest := locateRange(cluster, request.Ranges[0]); !latest.hasSameServers(r.location) {
+			if latest := locate(cluster, request.Ranges[0]); !latest.hasSameServers(r.location) {
 				r.location = latest
 				continue
 			}
