@@ -82,7 +82,11 @@ type fsckState struct {
 	SessionID uint64 `json:"session_id"`
 	// SkippedVolumes has the IDs of the volumes that were deleted during a part of the check.
 	SkippedVolumes map[uint64]bool `json:"skipped_volumes,omitempty"`
+	// Version is set when the state is saved. The first two releases have none.
+	Version int `json:"version"`
 }
+
+const fsckCheckpointVersion = 1
 
 // fsckVolume is a volume that existed when the check began. opened is nil if the client cannot open it.
 type fsckVolume struct {
@@ -158,7 +162,7 @@ func (s *fsckState) newReport(isComplete bool) *fsckReport {
 	return report
 }
 
-// loadFsckState returns the state of a new check if checkpointPath is empty or does not exist.
+// loadFsckState returns the state of a new check if checkpointPath is empty, does not exist or has another version.
 func loadFsckState(checkpointPath string) (*fsckState, error) {
 	state := &fsckState{}
 	switch content, err := os.ReadFile(checkpointPath); {
@@ -167,8 +171,8 @@ func loadFsckState(checkpointPath string) (*fsckState, error) {
 		return nil, err
 	case json.Unmarshal(content, state) != nil || !state.Blocks.IsValid():
 		return nil, errcode.New(errcode.InvalidArgument, "--checkpoint %s exists and is not a checkpoint of fsck", checkpointPath)
-	case state.Blocks.Report.UnreadableBlockCount > 0 && len(state.Blocks.Report.LostFiles) == 0:
-		return &fsckState{}, nil // An earlier release can have taken an outage for that loss, so the check starts again.
+	case state.Version != fsckCheckpointVersion:
+		return &fsckState{}, nil // Earlier releases took an outage for a loss, and recorded no skipped volume.
 	}
 	return state, nil
 }
@@ -184,6 +188,7 @@ func (s *fsckState) updateCheckpointFile(checkpointPath string, isComplete bool)
 		}
 		return nil
 	}
+	s.Version = fsckCheckpointVersion
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err
