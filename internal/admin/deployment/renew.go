@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -117,7 +118,12 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 	if err := i.credentials.InstallCertificate([][]byte{renewed}); err != nil {
 		return outcomes, err
 	}
-	return outcomes, checkReplacement(i.credentials.GetCredentials().GetCertificate().Raw, renewed)
+	own = i.credentials.GetCredentials()
+	if expiry := own.GetExpiry(); time.Until(expiry) < pki.RenewalPeriod {
+		return outcomes, errcode.New(errcode.Conflict, "all certificates expire with the authority's on %s, which no renewal extends; restore backups into a new cluster before then",
+			expiry.Format(time.DateOnly))
+	}
+	return outcomes, checkReplacement(own.GetCertificate().Raw, renewed)
 }
 
 // checkReplacement fails if a node has kept its current certificate because that expires after the renewed one.

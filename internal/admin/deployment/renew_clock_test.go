@@ -1,6 +1,9 @@
 package deployment_test
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
 )
 
 func TestRenewalWithFutureClockKeepsOwnCertificate(t *testing.T) {
@@ -51,4 +55,29 @@ func TestRenewalReportsCertificatesThatServersKeep(t *testing.T) {
 			require.ErrorContains(t, outcome.Err, "was not replaced", outcome.ServerName)
 		}
 	})
+}
+
+func TestRenewalReportsExpiringAuthority(t *testing.T) {
+	directory := createDeploymentAt(t, time.Now().Add(-20*year+30*24*time.Hour))
+	authority, err := pki.LoadAuthority(filepath.Join(directory, "admin", "authority.pem"), filepath.Join(directory, "authority", "key.pem"))
+	require.NoError(t, err)
+	nodeDirectories, err := filepath.Glob(deployment.GetNodeDirectory(directory, "*"))
+	require.NoError(t, err)
+	// The first certificates have expired.
+	for _, nodeDirectory := range append(nodeDirectories, filepath.Join(directory, "admin")) {
+		certificatePath, keyPath := filepath.Join(nodeDirectory, "certificate.pem"), filepath.Join(nodeDirectory, "key.pem")
+		holder, err := pki.ReadHolder(certificatePath)
+		require.NoError(t, err)
+		credentials, err := authority.Issue(holder)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(keyPath))
+		require.NoError(t, os.Remove(certificatePath))
+		require.NoError(t, credentials.Save(filepath.Join(nodeDirectory, "authority.pem"), certificatePath, keyPath))
+	}
+	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory})
+
+	output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "cluster", "renew", "--dir", directory, "--config", cluster.ConfigPath()).CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), "no renewal extends")
+	runCommand(t, cluster, "", "ls", "/")
 }

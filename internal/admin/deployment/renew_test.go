@@ -94,8 +94,11 @@ func startLoad(t *testing.T, configPath string) (waitForProgress func()) {
 
 // createAgedDeployment creates the files of a stopped cluster whose certificates expire in a month.
 func createAgedDeployment(t *testing.T) (directory string) {
+	return createDeploymentAt(t, time.Now().Add(-10*year+30*24*time.Hour))
+}
+
+func createDeploymentAt(t *testing.T, issueTime time.Time) (directory string) {
 	directory = t.TempDir()
-	issueTime := time.Now().Add(-10*year + 30*24*time.Hour)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(issueTime))
 		ctx, cancel := context.WithCancel(t.Context())
