@@ -11,6 +11,6 @@
 The wait exists because a server refuses a put while it has the blocks under another operation, and a previous server gets no put. If it returns, its blocks have the same bytes as the new ones,
 since both come from one backup. It keeps them if the window is mapped, and otherwise erases only its own copy.
 
-**Cost.** The restore skips mapped windows without reading them, as before. So it exits with 0 although they are lost, and `fsck` and `backup extract` must follow.
+**Cost.** The restore skips mapped windows without reading them, as before. So it exits with 0 although they are lost, and `fsck` and `backup extract` must follow. `TestResumedRestoreReplacesLostBlocks` shows that as a known bug.
 
 **Tests.** `TestRestoreResumesWithoutLostStorageServers`, in which the servers return afterwards, and `TestFsckNamesUnfinishedRestore`.

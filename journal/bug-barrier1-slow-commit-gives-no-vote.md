@@ -9,6 +9,6 @@
 **Fix** (`consensus/rejoin.go`). The request has its own timeout of 10 s, and the survey stops waiting for it as before. The rule of the barrier is unchanged: a response counts only for the
 learner ID that requested it, and only while that replica has no vote.
 
-**Cost.** Up to ten requests of a rejoining replica can be in flight. A barrier whose commit takes over 10 s still gives no vote.
+**Cost.** Up to ten requests of a rejoining replica can be in flight. A barrier whose commit takes over 10 s still gives no vote. `TestServerRegainsVoteIfBarrierOutlastsItsTimeout` shows that as a known bug, with a follower's syncs of 11 s; with 8 s the server got its vote.
 
 **Test.** `TestServerRegainsVoteBesideSlowDisk` failed before. On real processes, the case failed before and passed after, in one run each.

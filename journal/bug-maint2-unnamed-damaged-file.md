@@ -10,4 +10,4 @@ Both trade data for a health status. `fsck` now states the 24 hours.
 **Tried.** `member revoke` of the mount's member is no workaround. On real processes, 50 s after the mount was killed, it succeeded, but `fsck` or `status` still reported damage 60 s later.
 By the code, only the deadline ends the retention of an expired session whose client does not return.
 
-**Test.** `TestDamagedFileOfCrashedMountIsDeleted`, marked as a known bug.
+**Test.** `TestDamagedFileOfCrashedMountIsDeleted`, marked as a known bug, before and after a revocation.

@@ -11,6 +11,7 @@
 **Rejected.** Installing it anyway: a wrong clock could then [shorten every certificate](bug-pub3-revocation-depends-on-clock.md).
 
 **Cost.** Two renewals that overlap, or that follow each other within the skew of their machines' clocks, can fail harmlessly. A certificate that lasts exactly as long as the new one,
-as when both end with the authority, still counts as renewed.
+as when both end with the authority, still counts as renewed. Failing for that would fail the weekly timer for ten years. So the command fails only in the authority's last year,
+when the alert asks for a renewal that extends nothing.
 
-**Test.** `TestRenewalReportsCertificatesThatServersKeep`.
+**Tests.** `TestRenewalReportsCertificatesThatServersKeep`, `TestRenewalReportsExpiringAuthority`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Adding the volume's root to the pending directories: its blocks have not been authenticated either.
 
-**Cost.** An undeletion discards the progress. Each run lists the deleted volumes twice more. A checkpoint of an earlier release has no such list. As before, a volume that is created or restored during a check is outside it.
+**Cost.** An undeletion discards the progress. Each run lists the deleted volumes twice more. A checkpoint of an earlier release has no such list, and no version, so its check starts again: on real processes, resuming it had counted 900 of 902 entries. As before, a volume that is created or restored during a check is outside it.
 
-**Test.** `TestFsckCoversUndeletedVolume`.
+**Tests.** `TestFsckCoversUndeletedVolume`, `TestFsckResumesOnlyCheckpointOfItsVersion`.

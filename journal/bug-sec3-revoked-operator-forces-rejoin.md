@@ -10,6 +10,6 @@
 Before a forced rejoin it also asks its peers, since its own disk may be empty.
 
 **Cost.** `force-rejoin` waits up to 2 s on each server for a peer that does not answer. A storage server that restarts during an outage still shows its statistics to a revoked
-operator, and accepts signed credentials from one.
+operator, and accepts signed credentials from one. `TestStorageServerRefusesRevokedOperatorAfterRestartInOutage` shows the former as a known bug.
 
 **Test.** `TestRevokedAdministratorCannotForceRejoin`.

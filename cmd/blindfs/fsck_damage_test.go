@@ -169,7 +169,10 @@ func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
 func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, host := t.Context(), simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
-		mount := cluster.OpenVolume("mount")
+		administrator := cluster.Dial("administrator", nil)
+		member, _ := cluster.AddMember(administrator, simcluster.VolumeName, "mount", wire.Role_WRITER)
+		mount, err := member.OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
 		defer mount.EnableSessionRecovery()()
 		handle := mount.Open(clienttest.CreateFile(t, mount, []byte("open")))
 		defer handle.Close()
@@ -181,6 +184,12 @@ func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
 		emptyStorageServers(cluster)
 		time.Sleep(10 * time.Minute)
 		output, err := host.runCommand(ctx, "fsck")
+		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
+		require.Contains(t, output, "1 damaged files have no name")
+
+		require.NoError(t, administrator.Revoke(ctx, simcluster.VolumeName, "mount", ""))
+		time.Sleep(10 * time.Minute)
+		output, err = host.runCommand(ctx, "fsck")
 		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
 		require.Contains(t, output, "1 damaged files have no name")
 	})

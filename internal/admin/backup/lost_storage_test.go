@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
@@ -15,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -67,4 +69,30 @@ func (f *fixture) crashDuringRestore(stream []byte) {
 	}()
 	_, err := backup.Restore(ctx, restorer, bytes.NewReader(stream))
 	require.Error(f.t, err)
+}
+
+func TestResumedRestoreReplacesLostBlocks(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 80 {
+			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(10_000)})
+		}
+		stream := f.writeBackup()
+		_, err := backup.Restore(f.ctx, dialWithoutKeys(f.target, "operator"), bytes.NewReader(stream[:len(stream)/2]))
+		require.ErrorContains(t, err, "incomplete")
+		for _, node := range f.target.Storage {
+			node.Crash()
+			node.Disk = vfs.NewCrashableMem()
+		}
+		for _, node := range f.target.Storage {
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+
+		f.restore(stream)
+		time.Sleep(3 * time.Minute)
+		status := f.getStatus(f.target)
+		knownbug.ExpectFailure(t, "admin3", func(t require.TestingT) {
+			require.EqualValues(t, 3*80*format.GetBlockCount(10_000)*format.SealedBlockSize, status.StoredBytes, status.Problems)
+		})
+	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -83,5 +85,28 @@ func TestRepeatedAppendDoesNotRevealTheRecordSize(t *testing.T) {
 			isFound := minSize <= recordSize && recordSize <= maxSize && maxSize-minSize+1 < format.BlockSize/4
 			require.False(t, isFound, "the server knows that the size is in [%d, %d]", minSize, maxSize)
 		})
+	})
+}
+
+// The storage servers withhold the edge block, and the metadata server sees whether an append commits.
+func TestAppendWithoutEdgeBlockDoesNotRevealAlignment(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		creator := cluster.OpenVolume("creator")
+		aligned := clienttest.CreateFile(t, creator, clienttest.NewRandomBytes(1, format.BlockSize))
+		unaligned := clienttest.CreateFile(t, creator, clienttest.NewRandomBytes(2, format.BlockSize+1))
+		for _, node := range cluster.Storage {
+			node.Crash()
+			node.Disk = vfs.NewCrashableMem()
+		}
+		for _, node := range cluster.Storage {
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+
+		writer := cluster.OpenVolume("writer")
+		_, alignedErr := writer.Append(t.Context(), aligned, []byte("record"))
+		_, unalignedErr := writer.Append(t.Context(), unaligned, []byte("record"))
+		require.Error(t, unalignedErr)
+		knownbug.ExpectFailure(t, "known13-edge", func(t require.TestingT) { require.Error(t, alignedErr) })
 	})
 }

@@ -85,3 +85,28 @@ func TestAdministratorWhoseRevocationWasLostCannotConfirm(t *testing.T) {
 		require.ErrorIs(t, confirmAsOperator(), errcode.PermissionDenied)
 	})
 }
+
+func TestStorageServerRefusesRevokedOperatorAfterRestartInOutage(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		admin, server := cluster.Dial("admin", nil), cluster.Storage[0]
+		network := cluster.Net.NewHost("revoked", rpc.Peer{Role: rpc.RoleClient, Name: "revoked"})
+		fetchStats := func() error {
+			pool := rpc.NewPool(network)
+			defer pool.Close()
+			_, err := wire.GetStorageStats.Call(t.Context(), pool, server.GetAddress(), &wire.Empty{})
+			return err
+		}
+		time.Sleep(10 * time.Second) // The storage servers join the placement map.
+		require.NoError(t, fetchStats())
+		_, err := metaclient.Call(t.Context(), admin.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "revoked"})
+		require.NoError(t, err)
+		require.ErrorIs(t, fetchStats(), errcode.PermissionDenied)
+
+		cluster.Meta[0].Crash()
+		server.Crash()
+		server.Start()
+		time.Sleep(5 * time.Second)
+		err = fetchStats()
+		knownbug.ExpectFailure(t, "sec3", func(t require.TestingT) { require.Error(t, err) })
+	})
+}

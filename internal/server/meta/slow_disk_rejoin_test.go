@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestClusterGroupMovesAtMostOnceToVoterWithSlowDisk(t *testing.T) {
@@ -57,4 +59,16 @@ func TestServerRegainsVoteBesideSlowDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestServerRegainsVoteIfBarrierOutlastsItsTimeout(t *testing.T) {
+	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
+		f.cluster.Meta[1].Crash()
+		time.Sleep(5 * time.Second)
+		f.cluster.Meta[2].SetSyncDelay(11 * time.Second)
+		f.cluster.Meta[1].Start()
+		time.Sleep(2 * time.Minute)
+		isVoter := f.getClusterGroupStatus().Voter
+		knownbug.ExpectIntermittentFailure(t, "barrier1", func(t require.TestingT) { require.True(t, isVoter) })
+	})
 }
