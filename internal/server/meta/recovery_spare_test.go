@@ -15,7 +15,7 @@ import (
 )
 
 // prepareSpareFile sets contentShard to the shard of a spare file, and returns a function that creates an empty file there.
-func (s *laggingShardScenario) prepareSpareFile() func() (string, format.FileID) {
+func (s *laggingShardScenario) prepareSpareFile(isInNameShard bool) func() (string, format.FileID) {
 	s.volume.EnableSpareFiles()
 	fileCount := 0
 	createFile := func() (string, format.FileID) {
@@ -26,7 +26,7 @@ func (s *laggingShardScenario) prepareSpareFile() func() (string, format.FileID)
 		return name, id
 	}
 	// From the second creation on, contentShard is the shard of the newest spare file.
-	for fileCount < 2 || s.contentShard.Load() == getNameShard(s.fetchVolumeID()) {
+	for fileCount < 2 || (s.contentShard.Load() == getNameShard(s.fetchVolumeID())) != isInNameShard {
 		createFile()
 	}
 	s.isShardPinned.Store(true)
@@ -43,7 +43,7 @@ func (s *laggingShardScenario) prepareSpareFile() func() (string, format.FileID)
 func TestFileFromSpareWithLostWritesReplacesNoOtherFile(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		s.createInOtherShard(simcluster.VolumeName, "file", []byte("old"))
-		createFile := s.prepareSpareFile()
+		createFile := s.prepareSpareFile(false)
 		s.isolateReplica()
 		name, id := createFile()
 		require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
@@ -63,10 +63,23 @@ func TestFileFromSpareWithLostWritesReplacesNoOtherFile(t *testing.T) {
 	})
 }
 
+// The file is created before the lost period, and written within it.
+func TestFileFromSpareInNameShardWithLostWritesReplacesNoOtherFile(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		s.createInOtherShard(simcluster.VolumeName, "file", []byte("old"))
+		name, id := s.prepareSpareFile(true)()
+		s.isolateReplica()
+		require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
+		s.loseMajority()
+		time.Sleep(time.Minute)
+		require.ErrorIs(s, s.openSDKVolume().Rename(s.Context(), name, "file"), blindfs.ErrDataMissing)
+	})
+}
+
 func TestEmptyFileFromSpareReplacesFileUnlessItSpansRecovery(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		s.createInOtherShard(simcluster.VolumeName, "file", []byte("old"))
-		createFile := s.prepareSpareFile()
+		createFile := s.prepareSpareFile(false)
 		name, _ := createFile()
 		require.NoError(s, s.openSDKVolume().Rename(s.Context(), name, "file"))
 		s.isolateReplica()

@@ -27,12 +27,12 @@ func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNam
 			continue
 		}
 		file := format.FileID(value.Child)
-		if request.GetRename() != nil && format.GetFileShard(file, s.ShardCount) == shard {
-			continue // A log that has the rename has the earlier commits.
-		}
 		inode, err := s.readRecentInode(ctx, volume, file)
 		if err != nil {
 			return nil, err
+		}
+		if request.GetRename() != nil && format.GetFileShard(file, s.ShardCount) == shard && !inode.GetIsFromSpare() {
+			continue // A log that has the rename has the earlier commits.
 		}
 		if inode.GetType() == wire.Inode_FILE {
 			files, inodes = append(files, &wire.NamedContents{File: value.Child}), append(inodes, inode)
