@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -49,4 +50,23 @@ func TestRelayWithoutFastQuorumDelaysWritesBriefly(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The client reaches one storage server, which is slow. meta2 reaches that one and another.
+func TestRelayBehindBrokenLinkServesClientWithoutQuorum(t *testing.T) {
+	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 1 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		time.Sleep(10 * time.Second) // The preferred leaders take over.
+		cluster.Net.SetHostFaults("writer", simnet.Faults{MinDelay: 15 * time.Millisecond, MaxDelay: 15 * time.Millisecond})
+		volume := cluster.OpenVolume("writer")
+		file := clienttest.CreateFile(t, volume, []byte("initial"))
+		cluster.Storage[2].SetSyncDelay(600 * time.Millisecond)
+		cluster.Net.Partition([]string{"meta2"}, []string{"storage1"})
+		cluster.Net.Partition([]string{"writer"}, []string{"storage1", "storage2"})
+		knownbug.ExpectIntermittentFailure(t, "verify2", func(check require.TestingT) {
+			for index := range 20 {
+				require.NoError(check, volume.WriteAt(t.Context(), file, []byte{byte(index)}, 0), "write %d", index)
+			}
+		})
+	})
 }
