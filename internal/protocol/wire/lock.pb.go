@@ -496,8 +496,10 @@ type DropLocksCommand struct {
 	FileKeys [][]byte               `protobuf:"bytes,2,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
 	// Allows the recovery of the records. It needs feature level 1.
 	AddTombstones bool `protobuf:"varint,3,opt,name=add_tombstones,json=addTombstones,proto3" json:"add_tombstones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Omits the tombstone of a file on which a live session has a tentative record. It needs feature level 2.
+	CheckTentative bool `protobuf:"varint,4,opt,name=check_tentative,json=checkTentative,proto3" json:"check_tentative,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DropLocksCommand) Reset() {
@@ -551,6 +553,13 @@ func (x *DropLocksCommand) GetAddTombstones() bool {
 	return false
 }
 
+func (x *DropLocksCommand) GetCheckTentative() bool {
+	if x != nil {
+		return x.CheckTentative
+	}
+	return false
+}
+
 var File_lock_proto protoreflect.FileDescriptor
 
 const file_lock_proto_rawDesc = "" +
@@ -591,11 +600,12 @@ const file_lock_proto_rawDesc = "" +
 	"\areserve\x18\x06 \x01(\bR\areserve\x12\"\n" +
 	"\rround_trip_us\x18\a \x01(\rR\vroundTripUs\"/\n" +
 	"\vServiceTime\x12 \n" +
-	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds\"p\n" +
+	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds\"\x99\x01\n" +
 	"\x10DropLocksCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tfile_keys\x18\x02 \x03(\fR\bfileKeys\x12%\n" +
-	"\x0eadd_tombstones\x18\x03 \x01(\bR\raddTombstonesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x0eadd_tombstones\x18\x03 \x01(\bR\raddTombstones\x12'\n" +
+	"\x0fcheck_tentative\x18\x04 \x01(\bR\x0echeckTentativeB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_lock_proto_rawDescOnce sync.Once

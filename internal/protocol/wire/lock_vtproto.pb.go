@@ -463,6 +463,16 @@ func (m *DropLocksCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckTentative {
+		i--
+		if m.CheckTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AddTombstones {
 		i--
 		if m.AddTombstones {
@@ -659,6 +669,9 @@ func (m *DropLocksCommand) SizeVT() (n int) {
 		}
 	}
 	if m.AddTombstones {
+		n += 2
+	}
+	if m.CheckTentative {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1672,6 +1685,26 @@ func (m *DropLocksCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AddTombstones = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -174,6 +174,7 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 			return false, err
 		}
 		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: l.server.features.HasLevel(format.FeatureLevel1)}
+		command.CheckTentative = l.server.features.HasLevel(format.FeatureLevel2)
 		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
 			return false, err
 		}

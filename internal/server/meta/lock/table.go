@@ -227,7 +227,11 @@ func Drop(tx kv.Writer, contents *content.Batch, command *wire.DropLocksCommand)
 		if err != nil {
 			return err
 		}
-		if command.AddTombstones && FindRecord(table, command.Session) != nil {
+		// A resent tentative request returns the table without the dropped record, and its confirmation consumes no tombstone.
+		mayBeAcquired := command.CheckTentative && slices.ContainsFunc(table.Records, func(record *wire.LockRecord) bool {
+			return record.Tentative && !session.IsExpired(tx, record.Session)
+		})
+		if command.AddTombstones && !mayBeAcquired && FindRecord(table, command.Session) != nil {
 			addTombstone(tx, file, command.Session)
 		}
 		wasFrozen := isFrozen(table)
