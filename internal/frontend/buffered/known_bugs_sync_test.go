@@ -1,0 +1,35 @@
+package buffered
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// A mount serves an O_DSYNC write by Apply and Sync. Here it loses its lock between the two, after the commit.
+func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), WithImmediateCommit(f.Context())
+		require.True(f, clienttest.TryLock(f.T, f.volume.Volume, f.id, exclusiveLock))
+		require.NoError(f, f.file.Apply(ctx, content.NewAppend([]byte("synchronous"))))
+		time.Sleep(10 * time.Second)
+
+		f.cluster.Net.Isolate(localHost)
+		f.apply(content.NewAppend([]byte("another thread")))
+		time.Sleep(20 * time.Second)
+		require.NoError(f, clienttest.WaitForLock(f.Context(), f.other, f.id, exclusiveLock))
+		f.cluster.Net.Heal()
+
+		err := f.file.Sync(ctx)
+		require.Equal(f, "synchronous", string(clienttest.ReadFile(f.T, f.other, f.id)))
+		knownbug.ExpectIntermittentFailure(f, "trace7", func(t require.TestingT) { require.NotErrorIs(t, err, errcode.LockLost) })
+	})
+}
