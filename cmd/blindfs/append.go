@@ -30,10 +30,13 @@ held in memory and is at most 2 GiB.`,
 			}
 			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
 				offset, err := file.Append(data)
-				if err == nil && printOffset {
-					_, err = fmt.Fprintln(command.OutOrStdout(), offset)
+				if err != nil || !printOffset {
+					return err
 				}
-				return err
+				if _, err := fmt.Fprintln(command.OutOrStdout(), offset); err != nil {
+					return errcode.New(errcode.OutcomeUnknown, "appended at offset %d, which was not printed: %v", offset, err)
+				}
+				return nil
 			})
 		}),
 	}

@@ -132,7 +132,7 @@ the same command resumes it. FILE contains plaintext paths, and is deleted when 
 			checkErr := c.checkCluster(command.Context(), state, checkpointPath)
 			if checkErr == nil {
 				var deleted []*wire.Volume
-				deleted, checkErr = c.listDeletedVolumes(command.Context())
+				deleted, checkErr = state.listStillDeletedVolumes(command.Context(), c)
 				state.DamagedDeletedVolumes = state.listDamagedVolumes(deleted)
 				for _, volume := range deleted {
 					fmt.Fprintf(command.ErrOrStderr(), "Volume %q is deleted, so only the presence of its blocks was checked. Undelete it for a full check.\n", volume.Name)
@@ -316,7 +316,8 @@ func (s *fsckState) finishCheck(ctx context.Context, c *connection, volumes fsck
 	} else if err != nil {
 		return err
 	}
-	return s.checkNoUndeletion(ctx, c, volumes)
+	s.recordDeletions(volumes)
+	return nil
 }
 
 // checkDirectoryPages reads the last PendingPages concurrently, which authenticates their names, attributes

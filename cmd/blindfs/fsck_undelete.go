@@ -59,11 +59,13 @@ func (s *fsckState) resetAfterUndeletion(ctx context.Context, c *connection, vol
 	return err
 }
 
-func (s *fsckState) checkNoUndeletion(ctx context.Context, c *connection, volumes fsckVolumes) error {
-	if s.recordDeletions(volumes); len(s.SkippedVolumes) == 0 {
-		return nil
+// listStillDeletedVolumes ends a check. It fails if a skipped volume was undeleted before the listing.
+func (s *fsckState) listStillDeletedVolumes(ctx context.Context, c *connection) ([]*wire.Volume, error) {
+	deleted, err := c.listDeletedVolumes(ctx)
+	if err != nil || len(s.SkippedVolumes) == 0 {
+		return deleted, err
 	}
-	return c.visitVolumes(ctx, func(volume *wire.Volume) error {
+	return deleted, c.visitVolumes(ctx, func(volume *wire.Volume) error {
 		if s.SkippedVolumes[volume.Id] {
 			return errcode.New(errcode.Conflict, "volume %q was undeleted during the check; repeat it", volume.Name)
 		}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,6 +87,42 @@ func TestFsckCoversUndeletedVolume(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFsckNeverSkipsUndeletedVolumeSilently(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		operator, checker := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}, simulatedHost{cluster: cluster, name: "checker", directory: t.TempDir()}
+		runCommands := func(lines ...string) {
+			for _, line := range lines {
+				_, err := operator.runCommand(t.Context(), line)
+				require.NoError(t, err, line)
+			}
+		}
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		runCommands("volume create old", "mkdir old:/directory", "snapshot create kept --volume old")
+		const linkDelay = 100 * time.Millisecond
+		cluster.Net.SetHostFaults(checker.name, simnet.Faults{MinDelay: linkDelay, MaxDelay: linkDelay})
+
+		for delay, hasEnded := time.Duration(0), false; !hasEnded; delay += linkDelay {
+			runCommands("volume delete old --yes")
+			var output string
+			var notes strings.Builder
+			result := make(chan error, 1)
+			go func() {
+				var err error
+				output, err = checker.runCommandWithErrorOutput(t.Context(), "fsck", &notes)
+				result <- err
+			}()
+			time.Sleep(delay)
+			hasEnded = len(result) > 0
+			runCommands("volume undelete old")
+			if err := <-result; err != nil {
+				require.ErrorIs(t, err, errcode.Conflict)
+			} else if !strings.Contains(notes.String(), `"old" is deleted`) {
+				require.Contains(t, output, "Checked 1 directory entr", "undeletion after %v", delay)
+			}
+		}
+	})
 }
 
 func TestFsckResumesOnlyCheckpointOfItsVersion(t *testing.T) {

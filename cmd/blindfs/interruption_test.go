@@ -52,12 +52,16 @@ func (h simulatedHost) connectSDK(ctx context.Context) (*sdkConnection, error) {
 }
 
 func (h simulatedHost) runCommand(ctx context.Context, line string) (string, error) {
+	return h.runCommandWithErrorOutput(ctx, line, io.Discard)
+}
+
+func (h simulatedHost) runCommandWithErrorOutput(ctx context.Context, line string, errorOutput io.Writer) (string, error) {
 	var output strings.Builder
 	root := buildCommandTree(&application{connector: h})
 	root.SetArgs(strings.Fields(strings.ReplaceAll("--config DIR/client.toml "+line, "DIR", h.directory)))
 	root.SetIn(strings.NewReader("input"))
 	root.SetOut(&output)
-	root.SetErr(io.Discard)
+	root.SetErr(errorOutput)
 	for _, command := range root.Commands() {
 		command.PreRun = nil // limitInterruptDelay would end the process with ctx.
 	}
