@@ -6,7 +6,7 @@
 
 **Cause.** A read shows buffered appends at the current end of the file. Another client's append before their commit moves them.
 
-**Fix.** A `read` or `copy_file_range` that reaches the last committed block first commits the batch, if that has an append whose offset no truncate has fixed. The file's writes wait until that read has its data.
+**Fix.** A `read` or `copy_file_range` that reaches the last committed block first commits the batch, if that has an append whose offset no truncate has fixed. The file's writes wait until that read has its data, [for at most 2 s](bug-recheck2-reader-commits-truncate.md).
 By reasoning, a copy of a busy log with a small buffer would otherwise never end. With a writer on each of two mounts, the output of `tail -f` differed from the file in 3 of 3 runs, and now in 0 of 3.
 
 **Cost.**

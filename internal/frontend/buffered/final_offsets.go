@@ -5,9 +5,16 @@ package buffered
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"time"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
+
+// changeGateTimeout is how long one read can delay the file's changes, which must still be buffered during an outage.
+const changeGateTimeout = 2 * time.Second
 
 // ReadAtFinalOffsets is ReadAt, but shows a buffered append only at an offset that no other client can change.
 // ExpectSplitAppends is the exception.
@@ -18,19 +25,37 @@ func (f *File) ReadAtFinalOffsets(ctx context.Context, destination []byte, offse
 
 // readAtFinalOffsets decides by block indices alone, since servers can observe the commit.
 func (f *File) readAtFinalOffsets(ctx context.Context, destination []byte, offset int64) (readResult, error) {
-	result, err := f.readWithChanges(ctx, destination, offset)
-	if err != nil || !result.hasMovableAppend || uint64(offset+int64(len(destination))-1)/format.BlockSize+1 < result.committedBlockCount {
-		return result, err
-	}
-	if b := f.volume.findBuffer(f.id); b != nil {
-		if b.hasSplitAppends.Load() {
+	for {
+		result, err := f.readWithChanges(ctx, destination, offset)
+		if err != nil || !result.hasMovableAppend || uint64(offset+int64(len(destination))-1)/format.BlockSize+1 < result.committedBlockCount {
+			return result, err
+		}
+		b := f.volume.findBuffer(f.id)
+		if b != nil && b.hasSplitAppends.Load() {
 			return result, nil
 		}
+		if result, err = f.commitAndRead(ctx, b, destination, offset); !errors.Is(err, errBatchKept) {
+			return result, err
+		}
+	}
+}
+
+// commitAndRead fails with errBatchKept if a change since the caller's read forbids the commit. b can be nil.
+func (f *File) commitAndRead(ctx context.Context, b *writeBuffer, destination []byte, offset int64) (readResult, error) {
+	if b != nil {
 		if err := b.changeGate.Acquire(ctx, 1); err != nil {
 			return readResult{}, err
 		}
-		defer b.changeGate.Release(1)
-		if err := b.waitForCommit(ctx); err != nil {
+		releaseGate := sync.OnceFunc(func() { b.changeGate.Release(1) })
+		defer releaseGate()
+		defer time.AfterFunc(changeGateTimeout, releaseGate).Stop()
+		mustKeep := func(batch content.Batch) bool {
+			return len(batch) > 0 && (!batch.HasMovableAppend() || b.hasSplitAppends.Load())
+		}
+		if err := b.startCommitUnless(ctx, mustKeep); err != nil {
+			return readResult{}, err
+		}
+		if err := b.waitForStartedCommit(ctx); err != nil {
 			return readResult{}, err
 		}
 	}

@@ -1,6 +1,7 @@
 package buffered
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -86,5 +87,46 @@ func TestReadDoesNotSeparatePartsOfAppend(t *testing.T) {
 		require.NoError(f, err)
 		require.Equal(f, "first", string(buffer[:byteCount]))
 		require.True(f, f.file.TryJoinBatch(f.Context(), content.NewAppend([]byte("second"))))
+	})
+}
+
+func TestReadKeepsConcurrentRewriteBuffered(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend([]byte("record")))
+		// The read has seen the append when it waits for the gate.
+		require.NoError(f, f.file.buffer.changeGate.Acquire(f.Context(), exclusive))
+		var reader errgroup.Group
+		var byteCount int
+		reader.Go(func() (err error) {
+			byteCount, err = f.file.ReadAtFinalOffsets(f.Context(), make([]byte, 100), 0)
+			return err
+		})
+		time.Sleep(time.Second)
+		require.True(f, f.file.TryJoinBatch(f.Context(), content.NewTruncate(0)))
+		require.True(f, f.file.TryJoinBatch(f.Context(), content.NewAppend([]byte("new"))))
+		f.file.buffer.changeGate.Release(exclusive)
+		require.NoError(f, reader.Wait())
+		require.Equal(f, len("new"), byteCount)
+		require.Len(f, f.file.buffer.getPendingBatch(), 3)
+	})
+}
+
+func TestStalledReadDelaysAppendOnlyUntilTimeout(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend([]byte("first")))
+		_, release, err := f.volume.holdPending(f.Context(), f.id) // This stalls the commit.
+		require.NoError(f, err)
+		defer release()
+		ctx, cancel := context.WithTimeout(f.Context(), 2*changeGateTimeout)
+		defer cancel()
+		var reader errgroup.Group
+		reader.Go(func() error {
+			_, err := f.file.ReadAtFinalOffsets(ctx, make([]byte, 1), 0)
+			return err
+		})
+		time.Sleep(changeGateTimeout / 2)
+		f.apply(content.NewAppend([]byte("second")))
+		require.NoError(f, ctx.Err(), "the append waited for the end of the read")
+		require.ErrorIs(f, reader.Wait(), context.DeadlineExceeded)
 	})
 }

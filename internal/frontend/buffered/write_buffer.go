@@ -200,22 +200,36 @@ func (b *writeBuffer) appendChange(writer uint64, change content.Change, space s
 }
 
 // takePending empties the batch. The caller releases its memory.
-func (b *writeBuffer) takePending() (pending pendingChanges) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	pending, b.pending = b.pending, pendingChanges{}
+func (b *writeBuffer) takePending() pendingChanges {
+	pending, _ := b.takePendingUnless(nil)
 	return pending
 }
 
+var errBatchKept = errors.New("the batch must stay buffered")
+
+// takePendingUnless is takePending, but fails with errBatchKept if mustKeep, which can be nil, is true of the batch.
+func (b *writeBuffer) takePendingUnless(mustKeep func(content.Batch) bool) (pending pendingChanges, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if mustKeep != nil && mustKeep(b.pending.batch) {
+		return pendingChanges{}, errBatchKept
+	}
+	pending, b.pending = b.pending, pendingChanges{}
+	return pending, nil
+}
+
 // startCommit waits for the previous commit, and commits the pending changes in the background.
-func (b *writeBuffer) startCommit(ctx context.Context) error {
+func (b *writeBuffer) startCommit(ctx context.Context) error { return b.startCommitUnless(ctx, nil) }
+
+// startCommitUnless is startCommit with the condition of takePendingUnless.
+func (b *writeBuffer) startCommitUnless(ctx context.Context, mustKeep func(content.Batch) bool) error {
 	if err := b.access.Acquire(ctx, exclusive); err != nil {
 		return err
 	}
-	pending := b.takePending()
+	pending, err := b.takePendingUnless(mustKeep)
 	if len(pending.batch) == 0 {
 		b.access.Release(exclusive)
-		return nil
+		return err
 	}
 	go func() {
 		defer b.access.Release(exclusive)
@@ -324,10 +338,9 @@ func (b *writeBuffer) syncWriter(ctx context.Context, writer uint64) error {
 	if hasChanges {
 		return b.sync(ctx)
 	}
-	if err := b.access.Acquire(ctx, 1); err != nil {
+	if err := b.waitForStartedCommit(ctx); err != nil {
 		return err
 	}
-	b.access.Release(1)
 	return b.getError()
 }
 
@@ -336,6 +349,10 @@ func (b *writeBuffer) waitForCommit(ctx context.Context) error {
 	if err := b.startCommit(ctx); err != nil {
 		return err
 	}
+	return b.waitForStartedCommit(ctx)
+}
+
+func (b *writeBuffer) waitForStartedCommit(ctx context.Context) error {
 	if err := b.access.Acquire(ctx, 1); err != nil {
 		return err
 	}
