@@ -13,6 +13,6 @@ A path through `/proc/PID/fd` has no lookup, so its record can be from an earlie
 **What remains.**
 - The kernel retries once. A call that loses two such races fails with `ESTALE`, and changes nothing. Beside a client that replaces the file without a pause, that was 22 to 31 opens in 2 s.
 - With `--write-back`, the `O_TRUNC` is buffered like a write, so other clients' conditions do not see it until its commit. Writes to a file that is already open follow the inode, as POSIX requires.
-- With `--allow-untraced`, callers outside the mount's PID namespace share one record, so by reasoning a concurrent lookup by another of them can skip the check.
+- With `--allow-untraced`, callers outside the mount's PID namespace shared one record: see [recheck3](bug-recheck3-anonymous-truncate-skips-name-check.md).
 
 **Test.** `TestTruncateByPathBesideConditionalChange`, which failed before.

@@ -63,7 +63,7 @@ type fileSystem struct {
 	writeParts *lru.Cache[writerKey, writePart]
 
 	// fileLookups has the last regular file that each thread has looked up.
-	fileLookups *lru.Cache[uint32, lookupResult]
+	fileLookups *lru.Cache[fileLookupKey, lookupResult]
 	// incompleteNames has the names of the files that lost buffered writes before the kernel forgot them.
 	incompleteNames *lru.Cache[format.FileID, []entryKey]
 
@@ -139,7 +139,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
-	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
+	f.fileLookups, _ = lru.New[fileLookupKey, lookupResult](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)

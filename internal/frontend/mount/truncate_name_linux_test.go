@@ -26,11 +26,43 @@ func TestTruncateByPathBesideConditionalChange(t *testing.T) {
 	defer client.Close()
 	volume, err := client.Volume(f.Context(), "")
 	require.NoError(f, err)
-	checkTruncateBesideOneChange(f, volume)
+	checkTruncateBesideOneChange(f, volume, "/traced")
 	checkTruncateBesideRepeatedChanges(f, volume)
+	f.rootA = startMount(t, f.cluster, "--write-back").path
+	checkBufferedTruncateBesideChange(f, volume)
+	if os.Geteuid() == 0 { // A new PID namespace needs root.
+		f.rootA = startMountWithCloneFlags(t, f.cluster, unix.CLONE_NEWPID).path
+		checkTruncateBesideUnrelatedLookups(f, volume)
+	}
 }
 
-func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume) {
+func checkBufferedTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
+	f.writeFile(f.onB("buffered"), "original")
+	info, err := volume.Stat(f.Context(), "/buffered")
+	require.NoError(f, err)
+	file := f.openFile(f.onA("buffered"), os.O_WRONLY|os.O_TRUNC)
+	renameErr := volume.RenameIfUnchanged(f.Context(), "/buffered", "/buffered.saved", blindfs.Preconditions{"/buffered": info})
+	f.writeString(file, "new")
+	require.NoError(f, file.Close())
+	// The batch's age, or a close in another test's child process, can commit the truncate first.
+	knownbug.ExpectIntermittentFailure(f, "recheck3", func(t require.TestingT) { require.ErrorIs(t, renameErr, blindfs.ErrModified) })
+}
+
+func checkTruncateBesideUnrelatedLookups(f *fixture, volume *blindfs.Volume) {
+	f.writeFile(f.onA("unrelated"), "")
+	ctx, cancel := context.WithCancel(f.Context())
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	defer cancel()
+	poller.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = os.Stat(f.onA("unrelated"))
+		}
+	})
+	checkTruncateBesideOneChange(f, volume, "/anonymous")
+}
+
+func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume, namePrefix string) {
 	createFile := func(name string) blindfs.Preconditions {
 		f.writeFile(f.onA(name), "original")
 		info, err := volume.Stat(f.Context(), name)
@@ -42,7 +74,7 @@ func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume) {
 	var duration time.Duration
 	renameCounts := map[bool]int{}
 	for index := range 80 {
-		name, isOpen := fmt.Sprint("/file", index), index%2 == 0
+		name, isOpen := fmt.Sprint(namePrefix, index), index%2 == 0
 		preconditions, result := createFile(name), make(chan error)
 		time.AfterFunc(duration*time.Duration(index/2%10)/10, func() {
 			if isOpen {
