@@ -27,8 +27,8 @@ type File struct {
 	// isLossReported is set once a change or TakeUnreportedLoss has returned the failure of buffer.
 	isLossReported atomic.Bool
 	hasBeenRead    atomic.Bool
-	// RecordFlushError sets these.
-	hasDroppedFlushError, hasReturnedFlushError atomic.Bool
+	// RecordFlushError sets this.
+	hasReturnedFlushError atomic.Bool
 }
 
 // OpenFile sends no request. The caller closes the File.
@@ -189,7 +189,7 @@ func (f *File) Close() error {
 		return nil
 	}
 	defer f.volume.releaseBuffer(f.buffer)
-	mayBeReported := f.buffer.getError() != nil && (f.hasReturnedFlushError.Load() || !f.hasDroppedFlushError.Load())
+	mayBeReported := f.buffer.getError() != nil && f.hasReturnedFlushError.Load()
 	err := f.buffer.syncWriter(f.volume.lifetime, f.number)
 	if err != nil && !mayBeReported && f.isUninformed() { // No call of its writer is left to return this.
 		f.volume.RecordUnreportedLoss(fmt.Errorf("the last writes to file %v: %w", f.id, err))

@@ -134,14 +134,8 @@ func (f *File) RecordLossOfKilledWriter() {
 	}
 }
 
-// RecordFlushError follows a failed Flush. isDropped is set unless a program is known to get its error.
-func (f *File) RecordFlushError(isDropped bool) {
-	if isDropped {
-		f.hasDroppedFlushError.Store(true)
-	} else {
-		f.hasReturnedFlushError.Store(true)
-	}
-}
+// RecordFlushError follows a failed Flush whose error a program is known to get.
+func (f *File) RecordFlushError() { f.hasReturnedFlushError.Store(true) }
 
 // reportToWriter returns err, which is the result of a change.
 func (f *File) reportToWriter(err error) error {

@@ -297,6 +297,8 @@ func TestSyncAllReportsLossUntilItsFilesAreClosed(t *testing.T) {
 		require.ErrorIs(f, err, errcode.TooLarge)
 		require.ErrorContains(f, err, f.id.String())
 		f.requireCommitted([]byte("new"))
+		require.ErrorIs(f, failed.Flush(f.Context()), errcode.TooLarge)
+		failed.RecordFlushError()
 		require.ErrorIs(f, failed.Close(), errcode.TooLarge)
 		require.NoError(f, f.volume.SyncAll(f.Context()))
 	})

@@ -170,8 +170,8 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		err := opened.file.Flush(ctx)
 		if err != nil && isProcessKilled(in.Pid) {
 			opened.file.RecordLossOfKilledWriter()
-		} else if err != nil {
-			opened.file.RecordFlushError(mayDropFlushResult(in.Pid))
+		} else if err != nil && !mayDropFlushResult(in.Pid) {
+			opened.file.RecordFlushError()
 		}
 		return cmp.Or(err, opened.checkDeferredStores(file, false))
 	})
