@@ -34,4 +34,4 @@ exit status if some `FLUSH` was dropped and none was returned. Deciding at the `
 
 **Cost.** A mount also exits with 1 if `msync` or an untraced `close` did return the error. After `fusermount3 -u`, its systemd unit then mounts again, as after any other loss.
 
-**Tests.** `TestEndOfMount/ReportsExitedMapper`, `ReportsUntracedExit` and `ReportsUntracedRedirection`. The tests' cleanup accepts the status 1 for exactly these two causes.
+**Tests.** `TestEndOfMount/ReportsExitedMapper`, `ReportsUntracedExit` and `ReportsUntracedRedirection`. The tests' cleanup accepts the status 1 for these two causes, and only in the tests that call `allowLoss`.

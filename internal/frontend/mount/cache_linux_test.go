@@ -37,6 +37,7 @@ func TestWriteBack(t *testing.T) {
 		})
 	}
 	root.runCase("failure", func(f *fixture) {
+		allowLoss(f.T, lostUntracedWrites) // Without root, the mount can be untraced.
 		file := f.openFile(f.onB("file"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 		require.NoError(f, os.Truncate(f.onA("file"), 1<<60))
 		f.writeString(file, "past the largest size")

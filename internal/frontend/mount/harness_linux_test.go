@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -101,7 +102,7 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	t.Cleanup(func() {
 		m.waitUntilUnused()
 		err := m.stop()
-		if err != nil && isFailureStatusDue(output.String(), flags) {
+		if err != nil && isFailureStatusDue(t, output.String(), flags) {
 			require.EqualError(t, err, "exit status 1")
 			err = nil
 		}
@@ -122,11 +123,39 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	return m
 }
 
-// isFailureStatusDue reports whether a mount's only error is a logged loss for which it cannot know that a program got the error.
-func isFailureStatusDue(output string, flags []string) bool {
+// lossKind starts the message of a loss for which a mount exits with 1, because it cannot know that a program got the error.
+type lossKind string
+
+const (
+	lostStores         lossKind = "stores into a mapping of file"
+	lostUntracedWrites lossKind = "the last writes to file"
+)
+
+type allowedLoss struct {
+	topLevelTestName string
+	kind             lossKind
+}
+
+// allowedLosses is a set of allowedLoss.
+var allowedLosses sync.Map
+
+func newAllowedLoss(t *testing.T, kind lossKind) allowedLoss {
+	topLevelTestName, _, _ := strings.Cut(t.Name(), "/")
+	return allowedLoss{topLevelTestName, kind}
+}
+
+// allowLoss lets the mounts of t's top-level test, whose cases share them, exit with 1 after a loss of kind.
+func allowLoss(t *testing.T, kind lossKind) { allowedLosses.Store(newAllowedLoss(t, kind), true) }
+
+// isFailureStatusDue reports whether a mount's only error is a loss that allowLoss has allowed.
+func isFailureStatusDue(t *testing.T, output string, flags []string) bool {
 	_, cause, _ := strings.Cut(output, "blindfs mount: shutdown failed\nblindfs mount: commit the buffered writes to open files: ")
-	return strings.HasPrefix(cause, "stores into a mapping of file") && strings.Contains(output, "stores into a mapping were lost") ||
-		strings.HasPrefix(cause, "the last writes to file") && slices.Contains(flags, "--allow-untraced")
+	isAllowedCause := func(kind lossKind) bool {
+		_, isAllowed := allowedLosses.Load(newAllowedLoss(t, kind))
+		return isAllowed && strings.HasPrefix(cause, string(kind))
+	}
+	return isAllowedCause(lostStores) && strings.Contains(output, "stores into a mapping were lost") ||
+		isAllowedCause(lostUntracedWrites) && slices.Contains(flags, "--allow-untraced")
 }
 
 func (m *mountProcess) isMounted(t *testing.T) bool {

@@ -139,6 +139,7 @@ func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 // Any process can cause a writeback, so the request does not tell who has stored. Here it is one that is not fenced.
 func TestLostLockFencesEveryWriteback(t *testing.T) {
 	t.Parallel()
+	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)
 	f.writeFile(f.onA("data"), "kept")
 	f.startWriter(`exec 9>>"$0/lock"; flock 9; ` + writerScript)
@@ -151,6 +152,7 @@ func TestLostLockFencesEveryWriteback(t *testing.T) {
 
 func TestStoresUnderALostLockDoNotFollowItsRelease(t *testing.T) {
 	t.Parallel()
+	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)
 	f.writeFile(f.onA("data"), "kept")
 	lock := f.openFile(f.onA("lock"), os.O_RDWR|os.O_CREATE)

@@ -59,6 +59,7 @@ func TestUntracedTruncatesOfMappedFileDoNotStall(t *testing.T) {
 
 func testTruncatesDoNotStall(f *fixture) {
 	f.Parallel()
+	allowLoss(f.T, lostStores) // fuse4-stall
 	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
 	var maxDuration time.Duration
 	truncateOnA := newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2)

@@ -108,6 +108,7 @@ func testStoreOfZerosAfterTruncate(f *fixture) {
 // testWritebackDuringExtension reads a page with a record past the kernel's size. The writeback zeroes that record
 // in the page, waits for the truncate, and is then sent with the new size.
 func testWritebackDuringExtension(f *fixture) {
+	allowLoss(f.T, lostStores)
 	for round := range time.Duration(40) {
 		b, mapping := f.mapOnB("header,", 7)
 		f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
@@ -146,6 +147,9 @@ func testLargeMapping(f *fixture) {
 // the same bytes again, so that they do not show as a conflict.
 func testWritebackRaces(f *fixture, isTruncated bool) {
 	const roundCount, recordCount = 30, 20
+	if isTruncated {
+		allowLoss(f.T, lostStores)
+	}
 	var records string
 	b, mapping := f.mapOnB(repeatByte(0, 8), 4096)
 	a := f.openFile(f.onA("file"), os.O_RDWR|os.O_APPEND)
@@ -199,6 +203,7 @@ func testWritebackRaces(f *fixture, isTruncated bool) {
 // The mount has neither a copy of the stale page nor a cached block with its contents, so it cannot tell the store from
 // the other client's change. The test is not parallel, because the child processes of other tests would wait for the stopped mount.
 func TestStaleStoreIntoLargeMappingIsRefused(t *testing.T) {
+	allowLoss(t, lostStores)
 	const size, regionSize, regionCount = 80 << 20, 4 << 20, 500
 	cluster := startCluster(t)
 	rootA := startMount(t, cluster).path

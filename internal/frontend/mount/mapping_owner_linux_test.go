@@ -101,6 +101,7 @@ func testLMDBLockFileBelongsToOneMount(f *fixture) {
 
 func TestMappingPassesOnFromPausedMount(t *testing.T) {
 	t.Parallel()
+	allowLoss(t, lostStores) // known33-shared
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}

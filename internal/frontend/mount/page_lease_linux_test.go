@@ -218,6 +218,7 @@ func (f *fixture) changeWhileStopped(mount *mountProcess, mapping []byte, loadPa
 }
 
 func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
+	allowLoss(f.T, lostStores)
 	_, mapping := f.mapResidentOnB("old contents")
 	var loaded string
 	f.changeWhileStopped(holder, mapping, func() { require.Equal(f, "old contents", string(mapping)) }, func() {
@@ -233,6 +234,7 @@ func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
 
 // The mapping has more pages than the mount keeps copies of, so any change to the block is a conflict.
 func testStaleStoreWithoutCopy(f *fixture, holder *mountProcess) {
+	allowLoss(f.T, lostStores)
 	const size = 80 << 20
 	_, mapping := f.mapOnB(repeatByte('.', size), size)
 	require.NoError(f, unix.Mlock(mapping[:1]))

@@ -220,6 +220,7 @@ func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
 		f.requireContents("other", "abc")
 	})
 	root.runCase("a failed close fails the rename", func(f *fixture) {
+		allowLoss(f.T, lostUntracedWrites) // Without root, the mount can be untraced.
 		f.writeFile(f.onB("file"), "v1")
 		temporary := f.openFile(f.onB("temporary"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 		require.NoError(f, os.Truncate(f.onA("temporary"), 1<<60))

@@ -49,6 +49,7 @@ func TestStaleKernelSize(t *testing.T) {
 
 func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 	t.Parallel()
+	allowLoss(t, lostUntracedWrites) // known11
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"AppendFlag":                     testAppendFlag,
 		"AsynchronousAppendFlag":         testAsynchronousAppendFlag,

@@ -15,6 +15,7 @@ import (
 // In each case, mount B stores into a mapping, and mount A then overwrites some of those bytes.
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestStoreBeforeOverwrite(t *testing.T) {
+	allowLoss(t, lostStores) // node1
 	const size = 16000
 	cluster := startCluster(t)
 	holder := startMount(t, cluster)

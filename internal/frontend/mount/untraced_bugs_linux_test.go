@@ -67,6 +67,7 @@ func testWriteAfterTruncate(f *fixture) {
 }
 
 func testBufferedWriteBeforeTruncate(f *fixture) {
+	allowLoss(f.T, lostUntracedWrites) // known11
 	f.writeFile(f.onB("log"), "first\n")
 	log := f.openFile(f.onA("log"), os.O_WRONLY)
 	f.writeAt(log, "second\n", 6)

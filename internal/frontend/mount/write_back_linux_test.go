@@ -22,6 +22,7 @@ import (
 
 func TestWriteBackCommits(t *testing.T) {
 	t.Parallel()
+	allowLoss(t, lostUntracedWrites)
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"TruncateByPathAfterOpen":       testTruncateByPathAfterOpen,
 		"CopyIntoSynchronousDescriptor": testCopyIntoSynchronousDescriptor,
