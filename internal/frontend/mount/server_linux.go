@@ -170,12 +170,14 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	// A buffer has room for a request and its reply, of which at most one is large.
 	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
 	go f.releaseMemoryWhenIdle(buffers)
+	s.disableRecovery = volume.EnableSessionRecovery() // The hold of a file that is opened earlier would end with the session.
 	go s.answerRequests(handler, mountOptions, buffers)
 	var connectionID uint32
 	if err == nil {
 		connectionID, err = s.prober.cacheDirectory()
 	}
 	if err != nil {
+		defer s.disableRecovery()
 		defer s.prober.close()
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
@@ -186,7 +188,6 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if f.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
 	}
-	s.disableRecovery = volume.EnableSessionRecovery()
 	return s, nil
 }
 
