@@ -1,11 +1,14 @@
-# trace7: a committed `O_DSYNC` write can return `ENOLCK` (open)
+# trace7: a committed `O_DSYNC` write can return `ENOLCK`
 
-**Found by** a model testing the core, once, on a paused `--write-back` mount that had lost its lock. Another client read the bytes of the failed write.
+**Found by** a model testing the core, on a paused `--write-back` mount that had lost its lock. Another client read the bytes of the failed write.
 
-**Probable cause.** The mount serves such a write by `File.Apply` and `File.Sync`. `Sync` returns the failure of any batch of the file, even one after that of the write.
-The simulator shows that sequence. By reading, `copy_file_range` to a synchronous descriptor has it too.
+**Cause.** The mount served such a write by `File.Apply` and `File.Sync`. `Sync` returns the failure of any batch of the file, even one after that of the write.
+`copy_file_range` to a synchronous descriptor made the same calls.
 
-**No fix was attempted.** `Sync` cannot simply be omitted, because it also detects
-commits that a recovery has lost. A fix must return the outcome of the batch that has the write.
+**Fix.** Within `WithImmediateCommit`, every path of a write commits it and the earlier buffered changes before it returns. `Sync` was needed only to detect
+commits that a recovery has lost, so `File.CheckCommitted` now makes that check alone. The next write, `fsync` or `close` reports the later batch. There is no cost.
 
-**Test.** `TestCommittedSynchronousWriteGetsNoLaterLockError`, an expected failure. It makes the mount's two calls without a mount.
+**On real processes.** Twelve programs each locked a file and made synchronous and buffered writes from two threads, and their mount was paused until another had the locks.
+All got `ENOLCK`. In one run each, 6 of the failed writes were visible before the fix, and none after it.
+
+**Test.** `TestCommittedSynchronousWriteGetsNoLaterLockError`. It makes the mount's two calls without a mount.

@@ -64,7 +64,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			ctx = buffered.WithImmediateCommit(ctx)
 		}
 		if err = output.file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil && output.isSynchronous {
-			err = output.file.Sync(ctx)
+			err = output.file.CheckCommitted(ctx)
 		}
 		if err == nil {
 			copiedBytes = uint32(byteCount)

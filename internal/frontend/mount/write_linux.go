@@ -66,7 +66,7 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 		}
 		err := f.applyWrite(ctx, file, in, data, &position)
 		if err == nil && isSynchronous {
-			err = f.handles.get(in.Fh).file.Sync(ctx)
+			err = opened.file.CheckCommitted(ctx)
 		}
 		if err == nil {
 			end = in.Offset + uint64(len(data))

@@ -10,11 +10,10 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-// A mount serves an O_DSYNC write by Apply and Sync. Here it loses its lock between the two, after the commit.
+// A mount serves an O_DSYNC write by Apply and CheckCommitted. Here it loses its lock between the two, after the commit.
 func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), WithImmediateCommit(f.Context())
@@ -28,8 +27,8 @@ func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 		require.NoError(f, clienttest.WaitForLock(f.Context(), f.other, f.id, exclusiveLock))
 		f.cluster.Net.Heal()
 
-		err := f.file.Sync(ctx)
+		require.NoError(f, f.file.CheckCommitted(ctx))
 		require.Equal(f, "synchronous", string(clienttest.ReadFile(f.T, f.other, f.id)))
-		knownbug.ExpectIntermittentFailure(f, "trace7", func(t require.TestingT) { require.NotErrorIs(t, err, errcode.LockLost) })
+		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.LockLost, "Sync reports the loss of the later write")
 	})
 }
