@@ -50,7 +50,7 @@ func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(
 		return change(ctx)
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		err := change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry}))
+		err := change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry, isAncestry: true}))
 		if !errors.Is(err, errcode.Conflict) || attemptCount == maxAncestryAttempts {
 			return err
 		}

@@ -286,11 +286,17 @@ func (change AttributeChange) applyTo(opened openedInode) {
 
 // retryOnConflict repeats a read followed by a compare-and-swap. Each conflict means that another
 // client has made progress. Within ChangeIf, a conflict is final, because a failed condition fails again.
+// Within ChangeWithin, it is final only once the ancestry has changed.
 func (t *Tree) retryOnConflict(ctx context.Context, attempt func(context.Context) error) error {
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
+	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
+	mayRetry := !isConditional || set.isAncestry && len(set.ancestors) == 0
 	for {
-		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) || ctx.Value(conditionKey{}) != nil {
+		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) || !mayRetry {
+			return err
+		}
+		if err := t.checkAncestry(ctx, set.conditions); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,8 @@ type conditionSet struct {
 	sessionID  uint64
 	// ancestors are from WithAncestry. They take the room in a request that conditions leave.
 	ancestors []EntryCondition
+	// isAncestry is set by ChangeWithin, whose conditions checkAncestry can evaluate.
+	isAncestry bool
 }
 
 type conditionKey struct{}

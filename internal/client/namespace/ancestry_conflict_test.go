@@ -1,0 +1,70 @@
+package namespace_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+// A restore sets attributes within ChangeWithin. Here another client wins the first conflictCount compare-and-swaps.
+func TestChangeWithinRetriesAttributeConflicts(t *testing.T) {
+	const conflictCount = 20
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		restorer, other := cluster.OpenVolume("restorer"), cluster.OpenVolume("other")
+		info, err := other.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o644})
+		require.NoError(t, err)
+		updateAttributes := func(ctx context.Context) error {
+			var attemptCount byte
+			return restorer.UpdateExtendedAttributes(ctx, info.ID, func(attributes map[string][]byte) error {
+				attributes["user.value"] = []byte("restored")
+				if attemptCount++; attemptCount > conflictCount {
+					return nil
+				}
+				return other.UpdateExtendedAttributes(t.Context(), info.ID, func(attributes map[string][]byte) error {
+					attributes["user.value"] = []byte{attemptCount}
+					return nil
+				})
+			})
+		}
+		require.NoError(t, updateAttributes(t.Context()))
+		err = restorer.ChangeWithin(t.Context(), namespace.Ancestry{}.AppendEntry(format.RootID, "file", info.ID), updateAttributes)
+		require.NoError(t, err)
+	})
+}
+
+// Without a reservation, the distant client loses every compare-and-swap.
+func TestDistantClientChangesBusyInodeWithinAncestry(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
+		distant, nearby := cluster.OpenVolume("distant"), cluster.OpenVolume("nearby")
+		info, err := nearby.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o644})
+		require.NoError(t, err)
+		var isDone atomic.Bool
+		var updates errgroup.Group
+		updates.Go(func() (err error) {
+			for ; err == nil && !isDone.Load(); time.Sleep(10 * time.Millisecond) {
+				_, err = nearby.SetAttributes(t.Context(), info.ID, namespace.AttributeChange{ModifyTime: new(time.Now())})
+			}
+			return err
+		})
+		err = distant.ChangeWithin(t.Context(), namespace.Ancestry{}.AppendEntry(format.RootID, "file", info.ID), func(ctx context.Context) error {
+			_, err := distant.SetAttributes(ctx, info.ID, namespace.AttributeChange{UID: new(uint32(7))})
+			return err
+		})
+		isDone.Store(true)
+		require.NoError(t, updates.Wait())
+		require.NoError(t, err)
+		actual, err := nearby.Stat(t.Context(), info.ID)
+		require.NoError(t, err)
+		require.EqualValues(t, 7, actual.UID)
+	})
+}
