@@ -100,7 +100,7 @@ func (f *File) HasBeenRead() bool { return f.hasBeenRead.Load() }
 
 type immediateCommitKey struct{}
 
-// WithImmediateCommit returns a context in which Apply buffers nothing, for a change that Sync will follow.
+// WithImmediateCommit returns a context in which Apply buffers nothing, for a change that CheckCommitted will follow.
 func WithImmediateCommit(ctx context.Context) context.Context {
 	return context.WithValue(ctx, immediateCommitKey{}, true)
 }
