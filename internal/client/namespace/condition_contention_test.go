@@ -96,3 +96,28 @@ func TestOnlyWriterFinishesBesideOverlappingConditionalChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestRedirectedCommitDelaysNoLaterConditionalChange(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, changer := t.Context(), cluster.OpenVolume("changer")
+		volumes := []*client.Volume{cluster.OpenVolume("direct"), cluster.OpenVolume("queued")}
+		file := clienttest.CreateInode(t, volumes[0], format.RootID, "a", namespace.NewInode{Data: []byte("0")}).ID
+		unfreeze, err := changer.Freeze(ctx, file)
+		require.NoError(t, err)
+		var writers errgroup.Group
+		// The freeze refuses the creator's direct commit. The other append enters the queue, which redirects the next copy.
+		for _, volume := range volumes {
+			writers.Go(func() error {
+				_, err := volume.Append(ctx, file, []byte("1"))
+				return err
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+		unfreeze()
+		require.NoError(t, writers.Wait())
+		startTime := time.Now()
+		require.NoError(t, runSlowConditionalChange(ctx, changer, []string{"a"}, 0))
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+		require.Equal(t, "011", readShortFile(t, changer, file))
+	})
+}

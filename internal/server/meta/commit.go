@@ -50,13 +50,13 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 
 // admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
 func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, revocationCount uint64, reply func(*wire.CommitResponse, error)) {
+	if request.Lease == 0 && !request.Create {
+		reply = target.addCommitReservation(key, request.Operation.GetSession(), reply)
+	}
 	finish, admitted := target.queues.Admit(key, request, reply)
 	if !admitted {
 		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
 		return
-	}
-	if request.Lease == 0 && !request.Create {
-		finish = target.addCommitReservation(key, request.Operation.GetSession(), finish)
 	}
 	if request.Relay == wire.RelayMode_RELAY_NONE {
 		s.proposeCommit(target, request, revocationCount, shareAnswer{}, finish)
