@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/sdkclient"
@@ -26,6 +27,15 @@ func (e volumeExtension) GetFile(ctx context.Context, path string, writer io.Wri
 		_, err = e.volume.getResolved(ctx, source, writer)
 	}
 	return newFileInfo(path, source), err
+}
+
+func (e volumeExtension) OpenByInfo(ctx context.Context, path string, info fs.FileInfo) (_ *File, err error) {
+	defer wrapPathError(ctx, "open", path, &err)
+	inode := info.(*fileInfo).info
+	if err := inode.CheckContents(); err != nil {
+		return nil, err
+	}
+	return e.volume.openInode(ctx, inode, path, os.O_RDONLY), nil
 }
 
 func (e volumeExtension) CopyIncomplete(ctx context.Context, path string, writer io.Writer, offset, length int64) (err error) {

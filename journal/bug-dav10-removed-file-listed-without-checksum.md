@@ -1,5 +1,7 @@
 # dav10: `rclone move --checksum` deleted a source that had no copy
 
+**Later.** Omitting entries caused two losses, and was replaced: see [audit1](bug-audit1-listing-omitted-entries.md).
+
 **Found by** a model reading the code behind the recommended configuration.
 
 **Symptom.** A mount renamed a destination away while the server hashed other entries of its directory. rclone 1.60.1 and 1.73.3 deleted their edited source without an upload, and exited with 0.

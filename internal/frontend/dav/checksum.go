@@ -6,7 +6,6 @@ package dav
 import (
 	"crypto/md5"
 	"crypto/sha1"
-	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -25,6 +25,9 @@ const (
 	// omitChecksumsHeader, with any value, spares a client that compares no checksums the reads.
 	omitChecksumsHeader = "X-Omit-Checksums"
 )
+
+// errInodeReclaimed is no 404, because rclone would take that for a missing directory, and another file can have the name.
+var errInodeReclaimed = newStatusError(http.StatusServiceUnavailable, "the file was removed or replaced before it was read for its checksum")
 
 // checksums has both algorithms, because rclone chooses one by the other side of its transfer.
 type checksums struct {
@@ -51,7 +54,7 @@ func (h *checksumHasher) getChecksums() checksums {
 	return checksums{[sha1.Size]byte(h.sha1Hash.Sum(nil)), [md5.Size]byte(h.md5Hash.Sum(nil))}
 }
 
-// addChecksums replaces a stored property of that name, which can be stale. A file that is removed gets none,
+// addChecksums replaces a stored property of that name, which can be stale. A file whose inode is reclaimed gets none,
 // or an error if the client requires them.
 func (e *exchange) addChecksums(properties []property, name string, info fs.FileInfo, query propertyQuery) ([]property, error) {
 	if !info.Mode().IsRegular() || !slices.Contains(query.names, checksumsName) {
@@ -68,10 +71,8 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	switch {
 	case isMissing(err) && !e.requiresChecksums(query):
 		return properties, nil
-	case errors.Is(err, errcode.FileDeleted): // Another file can have the name.
-		return properties, newStatusError(http.StatusServiceUnavailable, "%q was removed or replaced while it was read for its checksum", name)
 	case isMissing(err):
-		return properties, err
+		return properties, fmt.Errorf("%q: %w", name, errInodeReclaimed)
 	case errcode.IsDamage(err):
 		return properties, e.checkChecksumOptional(query, name, "is damaged")
 	}
@@ -98,7 +99,7 @@ func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason strin
 		"pass --header '%s: 1' --multi-thread-streams 0 --checksum=false", name, reason, omitChecksumsHeader)
 }
 
-// loadChecksums returns the cached checksums of listed, or else those of the file that name has now.
+// loadChecksums returns the cached checksums of listed, or else reads its inode, which name may no longer lead to.
 func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksums, err error) {
 	if e.uploaded != nil {
 		return e.uploaded.sums, nil
@@ -106,7 +107,8 @@ func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksum
 	if cached, isCached := e.cachedChecksums.Get(formatFileTag(listed)); isCached {
 		return cached, nil
 	}
-	file, err := e.volume.Open(e.ctx, name)
+	volume, _ := e.volume.routePath(name)
+	file, err := sdkextension.ExtendVolume(volume).OpenByInfo(e.ctx, name, listed)
 	if err != nil {
 		return sums, err
 	}

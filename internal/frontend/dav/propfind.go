@@ -3,6 +3,7 @@ package dav
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io/fs"
 	"mime"
@@ -23,6 +24,8 @@ const (
 	// checksumBatchSize entries are described before the response starts, so that a refusal of one reaches rclone as a message.
 	checksumBatchSize = 1 << 15
 	keepaliveInterval = 20 * time.Second
+	// maxListingAttempts is small, because a repeated listing finds the checksums of unchanged files in the cache.
+	maxListingAttempts = 3
 
 	multistatusStart, multistatusEnd = `<D:multistatus xmlns:D="DAV:">`, `</D:multistatus>`
 )
@@ -168,44 +171,58 @@ func (e *exchange) writeEntries(own string, query propertyQuery) error {
 		}
 		own, batchSize = "", listingConcurrency
 	}
+	for attempt := 1; ; attempt++ {
+		sentCount, err := e.writeListing(own, query, batchSize)
+		if !errors.Is(err, errInodeReclaimed) || sentCount > 0 || attempt == maxListingAttempts {
+			return err
+		}
+	}
+}
+
+// writeListing reads the directory, and sends own and every entry or fails. rclone deletes the copy of an omitted entry.
+func (e *exchange) writeListing(own string, query propertyQuery, batchSize int) (sentCount int, err error) {
 	infos, err := e.listResources()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	e.recordListing(len(infos))
 	for batch := range slices.Chunk(infos, batchSize) {
 		responses := make([]string, len(batch))
 		if err := e.runWithKeepalive(func() error { return e.describeEntries(batch, query, responses) }); err != nil {
-			return err
+			return sentCount, err
 		}
 		if err := e.appendMultistatus(own + strings.Join(responses, "")); err != nil {
-			return err
+			return sentCount, err
 		}
-		own = ""
+		own, sentCount = "", sentCount+len(batch)
 	}
 	for _, info := range infos {
 		e.clearFailedLookup(path.Join(e.path, info.Name()))
 	}
-	return e.appendMultistatus(own)
+	return sentCount, e.appendMultistatus(own)
 }
 
-// describeEntries sets the response of each of infos. It starts no further one after an error.
+// describeEntries sets the response of each of infos. It starts no further one after an error, except after
+// errInodeReclaimed, where it caches the other checksums for the next attempt.
 func (e *exchange) describeEntries(infos []fs.FileInfo, query propertyQuery, responses []string) error {
 	group, ctx := errgroup.WithContext(e.ctx)
 	group.SetLimit(listingConcurrency)
+	reclaimErrors := make([]error, len(infos))
 	for index, info := range infos {
 		group.Go(func() (err error) {
 			if err = ctx.Err(); err == nil {
 				responses[index], err = e.describeResource(path.Join(e.path, info.Name()), info, query)
 			}
-			if isMissing(err) { // The entry is omitted, unless its whole directory is gone.
-				responses[index] = ""
-				_, err = e.volume.Stat(e.ctx, e.path)
+			if errors.Is(err, errInodeReclaimed) {
+				reclaimErrors[index], err = err, nil
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(reclaimErrors...)
 }
 
 // describeResource returns a DAV:response. It makes a request only if query needs dead properties or checksums.

@@ -3,7 +3,8 @@ package dav
 import (
 	"context"
 	"encoding/xml"
-	"io/fs"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -138,6 +139,7 @@ func TestRcloneOverwritesNoFileAfterFailedListing(t *testing.T) {
 }
 
 // rclone move --checksum would take an entry without a checksum for a complete copy, and delete its source.
+// After an omitted entry, rclone sync would delete its copy, and rclone rmdir the whole directory.
 func TestRcloneGetsNoRemovedFileWithoutChecksum(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "MKCOL", "/inbox", "")
@@ -147,15 +149,66 @@ func TestRcloneGetsNoRemovedFileWithoutChecksum(t *testing.T) {
 		require.NoError(s, e.routeRequest())
 		infos, err := e.listResources()
 		require.NoError(s, err)
-		query, responses := propertyQuery{names: []xml.Name{checksumsName}}, make([]string, len(infos))
+		query := propertyQuery{names: []xml.Name{checksumsName}}
+		requireListedEntries := func(changeErr error) {
+			s.Helper()
+			require.NoError(s, changeErr)
+			e.cachedChecksums.Purge()
+			responses := make([]string, len(infos))
+			require.NoError(s, e.describeEntries(infos, query, responses))
+			require.Contains(s, responses[0], formatSHA1("100"))
+			require.Contains(s, responses[1], formatSHA1("900"))
+		}
 
-		require.NoError(s, s.volume.Remove(s.Context(), "/inbox/removed"))
-		require.NoError(s, e.describeEntries(infos, query, responses))
-		require.Contains(s, strings.Join(responses, ""), formatSHA1("100"))
-		require.NotContains(s, strings.Join(responses, ""), "removed")
+		requireListedEntries(s.volume.Rename(s.Context(), "/inbox/removed", "/inbox/renamed"))
+		requireListedEntries(s.volume.Remove(s.Context(), "/inbox/renamed"))
+		requireListedEntries(s.volume.Rename(s.Context(), "/inbox/kept", "/inbox/removed"))
+		requireListedEntries(s.volume.Rename(s.Context(), "/inbox", "/moved"))
+		requireListedEntries(s.volume.Mkdir(s.Context(), "/inbox", 0o755))
 
-		require.NoError(s, s.volume.Rename(s.Context(), "/inbox", "/moved"))
-		require.ErrorIs(s, e.describeEntries(infos, query, responses), fs.ErrNotExist, "a moved directory must not seem empty")
+		time.Sleep(time.Minute)
+		e.cachedChecksums.Purge()
+		err = e.describeEntries(infos, query, make([]string, len(infos)))
+		require.ErrorContains(s, err, "/inbox/removed")
+		require.Equal(s, http.StatusServiceUnavailable, getStatus(err))
+	})
+}
+
+// The reads of the first entries wait for the storage servers until the inode of the last entry is reclaimed.
+func TestListingIsRepeatedAfterListedInodeIsReclaimed(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		contents := strings.Repeat("x", 256<<10)
+		s.requireStatus(http.StatusCreated, "PUT", "/file", contents)
+		for index := range listingConcurrency - 1 {
+			require.NoError(t, s.volume.Link(t.Context(), "/file", fmt.Sprint("/file", index)))
+		}
+		s.requireStatus(http.StatusCreated, "PUT", "/version1", "old")
+		time.Sleep(2 * stableTimeAge)
+		for _, node := range cluster.Storage {
+			node.Crash()
+		}
+		request, bodies := s.newRequest("PROPFIND", "/", strings.NewReader(owncloudQuery), "Depth", "1", "User-Agent", rcloneAgent), make(chan []byte, 1)
+		go func() {
+			defer close(bodies)
+			if response, err := s.sendRequest(request); err == nil {
+				defer response.Body.Close()
+				body, _ := io.ReadAll(response.Body)
+				bodies <- body
+			}
+		}()
+		time.Sleep(time.Second)
+		require.NoError(t, s.volume.Link(t.Context(), "/file", "/version2"))
+		require.NoError(t, s.volume.Remove(t.Context(), "/version1"))
+		time.Sleep(15 * time.Second)
+		for _, node := range cluster.Storage {
+			node.Start()
+		}
+		body := string(<-bodies)
+		require.Equal(t, listingConcurrency+1, strings.Count(body, formatSHA1(contents)), body)
+		require.Contains(t, body, "version2")
+		require.NotContains(t, body, "version1")
+		require.Contains(t, body, multistatusEnd)
 	})
 }
 

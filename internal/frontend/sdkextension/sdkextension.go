@@ -17,6 +17,9 @@ import (
 type Volume interface {
 	// GetFile is Get, and describes the file that it has copied.
 	GetFile(ctx context.Context, path string, writer io.Writer) (fs.FileInfo, error)
+	// OpenByInfo is Open for the inode that Stat or a listing of this volume has described, even if it has been renamed
+	// or removed since. path only names it in errors.
+	OpenByInfo(ctx context.Context, path string, info fs.FileInfo) (*blindfs.File, error)
 	// CopyIncomplete is content.Store.CopyIncomplete for the file at path, which Open refuses with blindfs.ErrDataMissing.
 	CopyIncomplete(ctx context.Context, path string, writer io.Writer, offset, length int64) error
 	ReplaceWithFile(ctx context.Context, path string, reader io.Reader, options blindfs.PutOptions) (int64, error)
