@@ -5,6 +5,18 @@ It then gets "file was deleted", although a file that it opened 2 s earlier surv
 
 **Cause.** `Tree.Open`, which the SDK uses, requests its hold only after 1 to 1.5 s. Until then it relies on the grace period of 10 s, which is shorter than a session.
 
-**No fix was attempted.** A hold at each open costs a Raft commit per open. A longer grace period delays all reclamation, and only narrows the bug.
+**Attempt.** `Volume.OpenFile` called `Tree.OpenHeld` for regular files, as the mount does. A shard whose log has used up its reserve serves reads but commits nothing,
+so the call had a timeout of 1 s. After any failure, a `Stat` confirmed the file, and the background task took the hold. A file from `Volume.Open` then survived the partition.
+These are the durations of `Open` in the simulator, with a round trip of 30 ms:
+
+| Case | Without | With the attempt |
+| --- | --- | --- |
+| A client's first open, which now needs a session | 30 ms | 120 ms |
+| A later open | 30 ms | 60 ms |
+| Full metadata disks, reserve used up | 30 ms | 1,060 ms |
+| The same, with a deadline of 1 s | 30 ms | Fails with "cluster unavailable" |
+
+**Why it was dropped.** Reads that work on full disks began to fail, and any shorter timeout also expires on a slow link, where it restores the bug.
+By reasoning, readers would also use up the reserve that removals need. A longer grace period delays all reclamation, and only narrows the bug.
 
 **Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, an expected failure.
