@@ -10,7 +10,7 @@ share one freeze, which the leader never delays.
 **Fix.** Safety does not depend on any of its three parts.
 
 - When a freeze refuses a direct commit, the leader delays new freezes of the file until a copy of that commit gets another answer, for at most 3 s.
-- A client's call shares its freeze only in the first 500 ms. A later one waits for it to end, for at most 5 s.
+- A client's call shares its freeze only in the first 500 ms. A later one waits for it to end, for at most 5 s. [review1](bug-review1-long-conditional-changes.md) changed that wait.
 - A call freezes each file once, by ascending ID. Calls with opposite orders would wait for each other until the delays end.
 
 **Rejected.** Redirecting the commit to the queue costs another upload, and makes a mount release a recalled read lease before its stores are committed (`direct_commit.go`).

@@ -5,6 +5,7 @@ package lock
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 // sharedFreeze stands for the overlapping calls that freeze one file.
 type sharedFreeze struct {
 	startTime time.Time
-	callCount int
+	calls     []*FreezeCall
 	ended     chan struct{}
 }
 
@@ -30,21 +31,54 @@ type sharedFreezes struct {
 	byFile map[format.FileID]*sharedFreeze
 }
 
-// awaitOldFreeze waits for the end of a freeze of file that is older than maxSharedFreezeAge.
-func (s *sharedFreezes) awaitOldFreeze(ctx context.Context, file format.FileID) {
+// awaitOldFreezes waits until each freeze of files that is now older than maxSharedFreezeAge has ended or stalled.
+func (s *sharedFreezes) awaitOldFreezes(ctx context.Context, files []format.FileID) {
+	startTime := time.Now()
+	for _, freeze := range s.listOldFreezes(files) {
+		s.awaitEnd(ctx, freeze, startTime)
+	}
+}
+
+func (s *sharedFreezes) listOldFreezes(files []format.FileID) (freezes []*sharedFreeze) {
 	s.mutex.Lock()
-	current := s.byFile[file]
-	s.mutex.Unlock()
-	if current != nil && time.Since(current.startTime) > maxSharedFreezeAge {
+	defer s.mutex.Unlock()
+	for _, file := range files {
+		if current := s.byFile[file]; current != nil && time.Since(current.startTime) > maxSharedFreezeAge {
+			freezes = append(freezes, current)
+		}
+	}
+	return freezes
+}
+
+// awaitEnd returns early if the calls of freeze make no progress for maxUnfreezeWait after startTime.
+func (s *sharedFreezes) awaitEnd(ctx context.Context, freeze *sharedFreeze, startTime time.Time) {
+	for {
+		idleDuration := min(time.Since(startTime), s.getIdleDuration(freeze))
+		if idleDuration >= maxUnfreezeWait {
+			return
+		}
 		select {
-		case <-current.ended:
-		case <-time.After(maxUnfreezeWait):
+		case <-freeze.ended:
+			return
 		case <-ctx.Done():
+			return
+		case <-time.After(maxUnfreezeWait - idleDuration):
 		}
 	}
 }
 
-func (s *sharedFreezes) addCall(file format.FileID) (removeCall func()) {
+// getIdleDuration returns the time since any call of freeze made progress, up to maxUnfreezeWait.
+func (s *sharedFreezes) getIdleDuration(freeze *sharedFreeze) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	idleDuration := maxUnfreezeWait
+	for _, call := range freeze.calls {
+		idleDuration = min(idleDuration, time.Since(call.progressTime))
+	}
+	return idleDuration
+}
+
+func (s *sharedFreezes) addCall(file format.FileID, call *FreezeCall) (removeCall func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byFile == nil {
@@ -54,11 +88,13 @@ func (s *sharedFreezes) addCall(file format.FileID) (removeCall func()) {
 		s.byFile[file] = &sharedFreeze{startTime: time.Now(), ended: make(chan struct{})}
 	}
 	current := s.byFile[file]
-	current.callCount++
+	current.calls, call.progressTime = append(current.calls, call), time.Now()
 	return sync.OnceFunc(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if current.callCount--; current.callCount == 0 {
+		index := slices.Index(current.calls, call)
+		current.calls, call.progressTime = slices.Delete(current.calls, index, index+1), time.Now()
+		if len(current.calls) == 0 {
 			close(current.ended)
 			delete(s.byFile, file)
 		}

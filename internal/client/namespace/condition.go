@@ -56,9 +56,14 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 		return err
 	}
 	files := listExpectedFiles(conditions)
+	var ids []format.FileID
+	for _, expected := range files {
+		ids = append(ids, expected.ID)
+	}
+	call := t.locks.StartFreezeCall(ctx, ids...)
 	for index, expected := range files {
 		if index == 0 || expected.ID != files[index-1].ID {
-			unfreeze, err := t.locks.Freeze(ctx, expected.ID)
+			unfreeze, err := call.Freeze(ctx, expected.ID)
 			defer unfreeze()
 			if err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // runSlowConditionalChange keeps the files with names frozen for duration. It ignores a failed condition.
@@ -120,4 +122,55 @@ func TestRedirectedCommitDelaysNoLaterConditionalChange(t *testing.T) {
 		require.Less(t, time.Since(startTime), 100*time.Millisecond)
 		require.Equal(t, "011", readShortFile(t, changer, file))
 	})
+}
+
+func TestConditionalChangeWaitsOnceForStalledCall(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, volume, names := t.Context(), cluster.OpenVolume("changer"), []string{"a", "b", "c", "d"}
+		for _, name := range names {
+			clienttest.CreateInode(t, volume, format.RootID, name, namespace.NewInode{Data: []byte("0")})
+		}
+		var stalled errgroup.Group
+		stalled.Go(func() error { return runSlowConditionalChange(ctx, volume, names, 25*time.Second) })
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		assert.NoError(t, runSlowConditionalChange(ctx, volume, names, 0))
+		assert.Less(t, time.Since(startTime), 6*time.Second)
+		require.NoError(t, stalled.Wait())
+	})
+}
+
+func TestWritersFinishBesideDistantChangesWithManyConditions(t *testing.T) {
+	names := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}
+	for testName, nameLists := range map[string][][]string{"same files": {names}, "different files": {names[:8], names[1:9], names[2:], names[2:8]}} {
+		t.Run(testName, func(t *testing.T) {
+			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+				cluster.Net.SetHostFaults("changer", simnet.Faults{MinDelay: 150 * time.Millisecond, MaxDelay: 150 * time.Millisecond})
+				ctx, writer, changer := t.Context(), cluster.OpenVolume("writer"), cluster.OpenVolume("changer")
+				var files []format.FileID
+				for _, name := range names {
+					files = append(files, clienttest.CreateInode(t, writer, format.RootID, name, namespace.NewInode{Data: []byte("0")}).ID)
+				}
+				var isDone atomic.Bool
+				var changers errgroup.Group
+				for index := range 12 {
+					changers.Go(func() (err error) {
+						for err == nil && !isDone.Load() {
+							err = runSlowConditionalChange(ctx, changer, nameLists[index%len(nameLists)], time.Second)
+						}
+						return err
+					})
+					time.Sleep(time.Second)
+				}
+				sharedFiles := files[2:8]
+				slices.SortFunc(sharedFiles, func(a, b format.FileID) int { return slices.Compare(a[:], b[:]) })
+				for _, index := range []int{0, 3, 5} {
+					time.Sleep(15 * time.Second)
+					assert.NoError(t, writer.WriteAt(ctx, sharedFiles[index], []byte("1"), 0), "file at index %d by ID", index)
+				}
+				isDone.Store(true)
+				require.NoError(t, changers.Wait())
+			})
+		})
+	}
 }
