@@ -25,3 +25,6 @@ The medians of `mixed` are 0.91 and 1.00 of the release's, and those of `shared-
 
 A comparison of f9dde7b is inconclusive, because the vCPUs waited 236 to 993 s per run of about a minute. `mixed` made 3,259 / 6,696 / 7,886 against the release's 5,043 / 3,995 / 14,090, and
 `shared-log` 9,649 / 18,402 / 36,868 against 9,853 / 7,271 / 21,869. No run had an error or a wrong answer. In the quietest pair, the messages and bytes per operation were within 2% of the release's.
+
+633cff5 ran after one unmeasured run of each commit, and the vCPUs waited 1 to 67 s per run of 44 s. `mixed` made 15,716 / 15,769 / 18,301 against the release's 13,228 / 16,509 / 16,501, and
+`shared-log` 32,952 / 42,415 / 36,808 against 30,351 / 33,259 / 40,679. The medians are 0.96 and 1.11 of the release's, which is within the spread of either commit.
