@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -60,18 +62,25 @@ func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(
 	}
 }
 
+// checkAncestry looks the entries up concurrently, so that its duration does not grow with their number.
 func (t *Tree) checkAncestry(ctx context.Context, ancestry Ancestry) error {
-	for _, entry := range slices.Backward(ancestry) {
-		info, err := t.Lookup(ctx, entry.Parent, entry.Name)
-		if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.FileDeleted) {
-			return err
-		}
-		if (err == nil) != (entry.Expected != nil) || err == nil && (info.ID != entry.Expected.ID || entry.ChangeIndex != 0 && info.ChangeIndex != entry.ChangeIndex) {
-			return newChangedEntryError(entry)
-		}
-		if entry.descendant != nil {
-			return t.checkDescendant(ctx, entry) // It is the outermost entry.
-		}
+	var checks errgroup.Group
+	for _, entry := range ancestry {
+		checks.Go(func() error { return t.checkAncestryEntry(ctx, entry) })
+	}
+	return checks.Wait()
+}
+
+func (t *Tree) checkAncestryEntry(ctx context.Context, entry EntryCondition) error {
+	info, err := t.Lookup(ctx, entry.Parent, entry.Name)
+	if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.FileDeleted) {
+		return err
+	}
+	if (err == nil) != (entry.Expected != nil) || err == nil && (info.ID != entry.Expected.ID || entry.ChangeIndex != 0 && info.ChangeIndex != entry.ChangeIndex) {
+		return newChangedEntryError(entry)
+	}
+	if entry.descendant != nil {
+		return t.checkDescendant(ctx, entry)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package namespace_test
 
 import (
 	"context"
+	"io/fs"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,10 +44,24 @@ func TestChangeWithinRetriesAttributeConflicts(t *testing.T) {
 
 // Without a reservation, the distant client loses every compare-and-swap.
 func TestDistantClientChangesBusyInodeWithinAncestry(t *testing.T) {
+	checkChangeOfBusyInode(t, 50*time.Millisecond, 0)
+}
+
+func TestDistantClientChangesBusyInodeWithinDeepAncestry(t *testing.T) {
+	checkChangeOfBusyInode(t, 150*time.Millisecond, 40)
+}
+
+func checkChangeOfBusyInode(t *testing.T, linkDelay time.Duration, depth int) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: 50 * time.Millisecond, MaxDelay: 50 * time.Millisecond})
+		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: linkDelay, MaxDelay: linkDelay})
 		distant, nearby := cluster.OpenVolume("distant"), cluster.OpenVolume("nearby")
-		info, err := nearby.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o644})
+		parent, ancestry := format.RootID, namespace.Ancestry{}
+		for range depth {
+			directory, err := nearby.Create(t.Context(), parent, "directory", namespace.NewInode{Mode: fs.ModeDir})
+			require.NoError(t, err)
+			parent, ancestry = directory.ID, ancestry.AppendEntry(parent, "directory", directory.ID)
+		}
+		info, err := nearby.Create(t.Context(), parent, "file", namespace.NewInode{Mode: 0o644})
 		require.NoError(t, err)
 		var isDone atomic.Bool
 		var updates errgroup.Group
@@ -56,7 +71,7 @@ func TestDistantClientChangesBusyInodeWithinAncestry(t *testing.T) {
 			}
 			return err
 		})
-		err = distant.ChangeWithin(t.Context(), namespace.Ancestry{}.AppendEntry(format.RootID, "file", info.ID), func(ctx context.Context) error {
+		err = distant.ChangeWithin(t.Context(), ancestry.AppendEntry(parent, "file", info.ID), func(ctx context.Context) error {
 			_, err := distant.SetAttributes(ctx, info.ID, namespace.AttributeChange{UID: new(uint32(7))})
 			return err
 		})
