@@ -6,5 +6,6 @@
 **Cause.** The exit code followed from the error of the write, whatever had preceded it.
 
 **Fix.** After a cluster mutation has applied, `reportPartialEffects` turns a failed write to standard output into exit code 6. `append` does so itself, and names the offset.
+`du` ignored such a failure and exited with 0; it now reports it.
 
-**Test.** `content.txtar`, whose cases for `append` and `snapshot create` each failed before.
+**Test.** `content.txtar`, whose cases for `append` and `du` failed before, as did that for `snapshot create`, now in `snapshot.txtar`.

@@ -36,11 +36,12 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 			}
 			formatName := newNameFormatter(output)
 			var reports []usageReport
+			var printErr error
 			printReport := func(report usageReport) {
 				if asJSON {
 					reports = append(reports, report)
-				} else {
-					fmt.Fprintf(output, "%10s  %10s  %s\n", formatSize(report.AllocatedBytes), formatSize(report.Size), formatName(report.Path))
+				} else if printErr == nil {
+					_, printErr = fmt.Fprintf(output, "%10s  %10s  %s\n", formatSize(report.AllocatedBytes), formatSize(report.Size), formatName(report.Path))
 				}
 			}
 			err := app.withLocations(func(command *cobra.Command, target location) error {
@@ -55,9 +56,9 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 				return err
 			})(command, arguments)
 			if len(reports) > 0 {
-				err = errors.Join(err, printJSON(output, reports))
+				printErr = printJSON(output, reports)
 			}
-			return err
+			return errors.Join(err, printErr)
 		},
 	}
 	command.Flags().BoolVarP(&isSummary, "summarize", "s", false, "print only the total of each argument")
