@@ -1,0 +1,48 @@
+package dav
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+func TestListingOfSeveralPagesHasEveryRenamedFile(t *testing.T) {
+	const fileCount = wire.MaxEntriesPerPage + 200
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		other, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("other", nil), "")).Volume(t.Context(), strings.ToLower(t.Name()))
+		require.NoError(t, err)
+		formatPrefix := func(index int) string { return fmt.Sprintf("/file%d.", index) }
+		for index := range fileCount {
+			require.NoError(t, other.WriteFile(t.Context(), formatPrefix(index)+"old", nil, 0o644))
+		}
+		cluster.Net.SetHostFaults("dav", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
+		var renamer sync.WaitGroup
+		renamer.Go(func() {
+			for index := range fileCount {
+				assert.NoError(t, other.Rename(t.Context(), formatPrefix(index)+"old", formatPrefix(index)+"new"))
+				time.Sleep(3 * time.Millisecond)
+			}
+		})
+		listing, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/", "", "Depth", "1")
+		renamer.Wait()
+		knownbug.ExpectIntermittentFailure(t, "final1", func(t require.TestingT) {
+			for index := range fileCount {
+				require.True(t, strings.Contains(listing, formatPrefix(index)), "file %d has neither name", index)
+			}
+		})
+	})
+}
