@@ -6,4 +6,9 @@
 
 **Fix.** The lookups run concurrently. The finder's script passes.
 
-**Test.** `TestDistantClientChangesBusyInodeWithinDeepAncestry`, which failed before.
+**Cost.** A check no longer stops at the first changed entry. On links of up to 1 Mbit/s, `rm -r` beside a move at 60 levels took 11 to 49 s instead of 9 to 15 s.
+
+**What remains (ending1).** A model testing this fix found that `checkDescendant` still takes a round trip for each level beyond 64. A restore of 140 levels at 150 ms exits with 5, and passed in 3236469.
+An untried fix is to check the ancestry only after an attempt that had a reservation.
+
+**Tests.** `TestDistantClientChangesBusyInodeWithinDeepAncestry` failed before. `TestDistantClientChangesBusyInodeBeyondEntryConditions` is expected to fail.

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -44,14 +46,19 @@ func TestChangeWithinRetriesAttributeConflicts(t *testing.T) {
 
 // Without a reservation, the distant client loses every compare-and-swap.
 func TestDistantClientChangesBusyInodeWithinAncestry(t *testing.T) {
-	checkChangeOfBusyInode(t, 50*time.Millisecond, 0)
+	checkChangeOfBusyInode(t, t, 50*time.Millisecond, 0)
 }
 
 func TestDistantClientChangesBusyInodeWithinDeepAncestry(t *testing.T) {
-	checkChangeOfBusyInode(t, 150*time.Millisecond, 40)
+	checkChangeOfBusyInode(t, t, 150*time.Millisecond, 40)
 }
 
-func checkChangeOfBusyInode(t *testing.T, linkDelay time.Duration, depth int) {
+func TestDistantClientChangesBusyInodeBeyondEntryConditions(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "ending1", func(check require.TestingT) { checkChangeOfBusyInode(t, check, 150*time.Millisecond, 140) })
+}
+
+// checkChangeOfBusyInode reports a failure of the change to check, and any other to t.
+func checkChangeOfBusyInode(t *testing.T, check assert.TestingT, linkDelay time.Duration, depth int) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		cluster.Net.SetHostFaults("distant", simnet.Faults{MinDelay: linkDelay, MaxDelay: linkDelay})
 		distant, nearby := cluster.OpenVolume("distant"), cluster.OpenVolume("nearby")
@@ -77,7 +84,9 @@ func checkChangeOfBusyInode(t *testing.T, linkDelay time.Duration, depth int) {
 		})
 		isDone.Store(true)
 		require.NoError(t, updates.Wait())
-		require.NoError(t, err)
+		if !assert.NoError(check, err) {
+			return
+		}
 		actual, err := nearby.Stat(t.Context(), info.ID)
 		require.NoError(t, err)
 		require.EqualValues(t, 7, actual.UID)
