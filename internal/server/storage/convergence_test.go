@@ -32,8 +32,15 @@ func TestThirdCopyIsReportedAndFetched(t *testing.T) {
 func TestSupersededBlocksOutliveDelayAndCountAsGarbage(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
 		file := c.createFile(0)
-		old := c.writeBlocks(file, 0, 4)
-		c.writeBlocks(file, 1, 2)
+		// The counts assume three copies, and writeBlocks returns after two.
+		writeAllCopies := func(firstBlock uint64, blockCount uint32) *wire.FragmentRange {
+			put := c.newPut(file, firstBlock, blockCount)
+			c.putOn(put, "s0", "s1", "s2")
+			require.NoError(c, c.commitPut(put))
+			return put.Range
+		}
+		old := writeAllCopies(0, 4)
+		writeAllCopies(1, 2)
 		status := c.getStatus()
 		require.GreaterOrEqual(c, status.GarbageBytes, uint64(3*2*format.SealedBlockSize))
 		require.EqualValues(c, 3*5*format.SealedBlockSize, status.StoredBytes)
