@@ -8,6 +8,8 @@ const (
 	FeatureLevel1 = 1
 	// FeatureLevel2 is the level of the third release.
 	FeatureLevel2 = 2
+	// FeatureLevel3 is the level of the fourth release.
+	FeatureLevel3 = 3
 	// CurrentFeatureLevel is the highest level that this build supports.
-	CurrentFeatureLevel = FeatureLevel2
+	CurrentFeatureLevel = FeatureLevel3
 )
