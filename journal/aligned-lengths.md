@@ -41,7 +41,7 @@ The extra read runs in the background. Programs that read until they get nothing
 - A client that takes a write for interior, while another client has cut the file below it, reveals whether that write ends on a block
   boundary, which is then the length. No later step can hide it: the first attempt names a last block, and the final block count exceeds that index by 2 if the
   end is aligned, and by 1 otherwise. So the first attempt must change, before anything shows the race. Either every aligned write includes its end block, which doubles
-  the bytes of a page write, or every interior write first asks for the length, which adds a round trip and only narrows the race. The first was [built and reverted](bug-known14-aligned-write-after-truncate.md).
+  the bytes of a page write, or every interior write first asks for the length, which adds a round trip and only narrows the race. The first was [built and reverted](bugs/known14-aligned-write-after-truncate.md).
 - The time of the extra read shows, if a program keeps the file open. A buffer below 4,096 bytes reveals the length to within its size, because each read is a request,
-  [unless the client has a read lease](bug-known15-reads-reveal-the-length.md).
+  [unless the client has a read lease](bugs/known15-reads-reveal-the-length.md).
 - The mount's test maps no file.

@@ -52,5 +52,5 @@ The removed lines of the test files were read commit by commit, except in two co
   the files of other shards.
 - A temporary snapshot is not published, so nothing confirms that its coordinator still led. One that was deposed, and heard of no new topology while a shard
   was added and opened, could cut a snapshot that lacks this shard. All of that must happen within 10 s. The coordinator now reads the
-  open shards linearizably after the cut. [A test](bug-known9-untested-fixes.md) produces that race.
+  open shards linearizably after the cut. [A test](bugs/known9-untested-fixes.md) produces that race.
 - A lookup or commit of a made-up ID that names an absent shard fails only at its timeout.

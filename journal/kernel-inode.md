@@ -106,7 +106,7 @@ A minimal daemon that reads `/dev/fuse` directly, with lock forwarding on, logge
 | --- | --- | --- |
 | `flock` or `fcntl` lock of a directory | No request | `fuse_dir_operations` has no lock method. |
 | `close` of a duplicate, and then the last `close`, with a `flock` | Two `FLUSH` with equal bodies. The last returned in 2 ms, while the reply to `RELEASE` was held for 1 s. | `fuse_file_release` sends that in the background. |
-| A load or store on a mapped page that is cached | No request | The processor does it alone. Only an invalidation before each other client's commit could keep it current, and a paused mount cannot send one. A running mount [now does](bug-known18-stale-mappings.md). |
+| A load or store on a mapped page that is cached | No request | The processor does it alone. Only an invalidation before each other client's commit could keep it current, and a paused mount cannot send one. A running mount [now does](bugs/known18-stale-mappings.md). |
 | `fsync` of two descriptors after one refused writeback | `EIO` for both, and no `FSYNC` | The error belongs to the inode's page cache. |
 | `umount` while the root is open with `O_PATH` | `EBUSY` | So a daemon cannot keep a descriptor for probes of a detached mount. A moved one could be found again in `mountinfo`, which is not built. |
 
@@ -123,7 +123,7 @@ never exited. It happened in 1 of 12 random kills, and in 3 of 3 during an unloc
 | **A child that writes to the connection's `abort` file** | The mount exited in 5 of 5. |
 
 The child needs the parent-death signal, since the blocked thread keeps a pipe open as well. It was a shell until it
-also had to [evict pages](bug-known18-stale-mappings.md#a-mount-that-does-not-run). A kill by the program's name still misses it.
+also had to [evict pages](bugs/known18-stale-mappings.md#a-mount-that-does-not-run). A kill by the program's name still misses it.
 
 ## `sendfile` and `splice`
 
@@ -152,4 +152,4 @@ The minimal daemon shows why two cases stay:
 
 So a daemon can refuse those splices only by refusing mappings, and with them running binaries. For these cases the mount drops the pages
 before it lowers the size, which keeps a page in a pipe intact. A local truncate cannot wait for that, because the kernel suspends writeback
-during it, but [the request before it can](bug-known18-stale-mappings.md). From outside the mount's PID namespace, 0 of 607 copies had zeros, which is too few to show a gain over 7 of 5,994.
+during it, but [the request before it can](bugs/known18-stale-mappings.md). From outside the mount's PID namespace, 0 of 607 copies had zeros, which is too few to show a gain over 7 of 5,994.

@@ -20,4 +20,4 @@ The faults of `blindfs chaos` ended within 8 s and a call may take 30 s, so a st
 | `Lock` takes a shared lock, and writes by path skip their name check | `locks` failed, and 26 such histories were not linearizable |
 | `Close` keeps its locks | The clients hung, and the run failed before its first fault |
 
-The first two runs without such a change found [chaos1](bug-chaos1-store-committed-despite-eio.md) and [chaos2](bug-chaos2-sendfile-hangs.md).
+The first two runs without such a change found [chaos1](bugs/chaos1-store-committed-despite-eio.md) and [chaos2](bugs/chaos2-sendfile-hangs.md).

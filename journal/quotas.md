@@ -11,7 +11,7 @@ Every shard keeps the sum of each volume's block counts, which changes only when
 
 | Option | Assessment |
 | --- | --- |
-| Divide the quota among the shards, and move the shares on demand | Exact, but a large write waits while another shard holds the free space. [Built later](bug-known41-quota-overshoot.md), and used from feature level 2 on. |
+| Divide the quota among the shards, and move the shares on demand | Exact, but a large write waits while another shard holds the free space. [Built later](bugs/known41-quota-overshoot.md), and used from feature level 2 on. |
 | Leaders copy the other shards' usage periodically | Reasoned only. It overshoots by a period's writes, and must find the changed volumes among 100,000. |
 | Refuse in the request handler | Reasoned only. The handler cannot tell a resent commit that has applied, or see the commits ahead of it in the log. |
 | The leader writes "quota minus the other shards' usage" into the command | Built. Every server has a replica of every shard, so this needs no message and no task. The state machine decides, after the duplicate check. |

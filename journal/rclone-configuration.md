@@ -24,7 +24,7 @@ B keeps every check, and sends a copy within the volume through `PUT`, where `OC
 
 **Flags instead of variables.** With `RCLONE_CHECKSUM=true`, rclone 1.73.3 ignored `--checksum=false`, and skipped an edit under `X-Omit-Checksums`.
 
-**No server change for remote5.** Requests do not show the encoding, so [the earlier reasons](bug-remote5-rclone-names-with-control-characters.md) hold.
+**No server change for remote5.** Requests do not show the encoding, so [the earlier reasons](bugs/remote5-rclone-names-with-control-characters.md) hold.
 
 **rclone's retry of a `PROPFIND` has no body,** because the first attempt has consumed the buffer. It equals a request without a vendor, and gets that 403, whose message now says so.
 An answer without checksums would make `--checksum` compare only sizes.

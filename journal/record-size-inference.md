@@ -40,4 +40,4 @@ file would hide more, but make each append cost a fixed fraction of the file.
 
 ## Decision
 
-No padding: [a higher cost would not help either](bug-known2-equal-records.md). [The threat model](../docs/security.md) says "exact". An application that must hide the length of a log has to vary the size of its appends.
+No padding: [a higher cost would not help either](bugs/known2-equal-records.md). [The threat model](../docs/security.md) says "exact". An application that must hide the length of a log has to vary the size of its appends.

@@ -18,7 +18,7 @@ a `writev` of 3,000 bytes in 300 buffers. Two mounts that appended such records 
 
 The mount must not commit more than the kernel will report. So it cuts the call at the caller's `RLIMIT_FSIZE`, and commits part by part if
 some of the buffer is unreadable. The data that it reads must start with the request's. That was also its only test for a first
-request, which [corrupted files](bug-edge1-write-lands-past-its-range.md).
+request, which [corrupted files](bugs/edge1-write-lands-past-its-range.md).
 
 Four writes of 8 MiB took 472, 414 and 475 ms on 7213ce6, and 202, 198 and 315 ms now (alternating, 32 cores at a load average of 140).
 
@@ -83,7 +83,7 @@ If the file changes between the requests, the first row needs the old generation
 both, and by the last row it breaks ordinary readers. Unlike an append, these calls leave the kernel's size alone, so a probe shows nothing.
 
 That proof was wrong. The thread's call counters and inotify both show where a call ends, and the new generation is right for both rows if the received
-bytes are unchanged. [A default mount](bug-known11-untraced-callers.md) now uses the last two, and traces `io_submit`.
+bytes are unchanged. [A default mount](bugs/known11-untraced-callers.md) now uses the last two, and traces `io_submit`.
 
 ## The right to trace
 

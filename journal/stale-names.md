@@ -24,7 +24,7 @@ request found the inode under another name, or the kernel has cached such a name
 `RENAME_NOREPLACE` fails in the kernel with `EEXIST` if the target exists, even as an alias. A traced call gets `ESTALE` for that lookup, and
 its retry finds no source. An untraced call keeps `EEXIST` and changes nothing: a minimal daemon got the same two lookups, and no other
 request, for it and for two opens with `O_PATH`. `ESTALE` seemed to use up the one retry that the open of an alias needs.
-[It does not](bug-known11-untraced-callers.md), so only callers outside the PID namespace still get `EEXIST`.
+[It does not](bugs/known11-untraced-callers.md), so only callers outside the PID namespace still get `EEXIST`.
 
 ### Callers outside the PID namespace
 
@@ -56,7 +56,7 @@ The repeated check stays for a directory that the probe cannot reach. A daemon c
 
 `fuse_create_open` accepts only a regular file in the reply to `CREATE`. If another client has just made something else under the name, `ESTALE` restarts the call,
 but only once. Against a busy `mkdir` that reached 5 of 278 callers, and 6 of 245 against `mkfifo`. A directory now gives `EISDIR`, and a setuid file is opened. A FIFO, device or
-symbolic link needs the kernel's own open, so `CREATE` first [waits for its removal](bug-known39-creation.md).
+symbolic link needs the kernel's own open, so `CREATE` first [waits for its removal](bugs/known39-creation.md).
 
 ## A write goes to a replaced file
 

@@ -1,7 +1,7 @@
 package buffered
 
 // Another client's append moves the buffered ones. A reader that had seen them would read them again, and miss the other
-// client's data. So they are committed before a read shows them (journal/bug-node3-buffered-append-moves.md).
+// client's data. So they are committed before a read shows them (journal/bugs/node3-buffered-append-moves.md).
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package buffered
 
 // Many programs check only the result of write(2), where a local disk reports ENOSPC. So a write that may not fit is
-// committed before it returns (journal/bug-fuse6-buffered-copy-does-not-fit.md).
+// committed before it returns (journal/bugs/fuse6-buffered-copy-does-not-fit.md).
 
 import (
 	"context"

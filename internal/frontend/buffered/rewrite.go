@@ -1,7 +1,7 @@
 package buffered
 
 // The servers charge a batch only for its net growth. A rewrite that fits into the file's committed blocks needs no quota as
-// one commit, but the early commit of a prefix would release the quota of the rest (journal/bug-round2-rewrite-emptied-at-quota.md).
+// one commit, but the early commit of a prefix would release the quota of the rest (journal/bugs/round2-rewrite-emptied-at-quota.md).
 
 import (
 	"context"

@@ -8,7 +8,7 @@ import (
 )
 
 // A program copies a file by reading until it gets 0 bytes. A read takes a round trip and a buffered append does not, so a busy log
-// nearly always has more. The mount then pauses the file's writes until the reader has caught up (journal/bug-strict4-copy-of-buffered-log.md).
+// nearly always has more. The mount then pauses the file's writes until the reader has caught up (journal/bugs/strict4-copy-of-buffered-log.md).
 
 const (
 	// After maxChasingReads consecutive reads of a file's last bytes, writes wait for up to maxPausedReads more.

@@ -42,7 +42,7 @@ type Options struct {
 	WriteBack bool
 	// AllowUntraced serves every call that the mount cannot trace, although large ones are then not atomic. It is off
 	// because a shell can then lose a record. It is meant for machines that cannot grant CAP_SYS_PTRACE
-	// (journal/bug-known11-untraced-callers.md).
+	// (journal/bugs/known11-untraced-callers.md).
 	AllowUntraced bool
 	// Leases is LeasesAuto if empty.
 	Leases LeaseMode

@@ -10,7 +10,7 @@ import (
 )
 
 // The retry of an RWF_APPEND that got EINTR is ambiguous again, and succeeds only if the size is still right. So the mount
-// takes the file's lease before the EINTR, and commits the retry under it (journal/bug-file1-untraced-append-starves.md).
+// takes the file's lease before the EINTR, and commits the retry under it (journal/bugs/file1-untraced-append-starves.md).
 
 // endLeaseTimeout frees a lease that no request has used. The leader has usually ended it by then.
 const endLeaseTimeout = 2 * time.Second

@@ -1,7 +1,7 @@
 package mount
 
 // A request has its caller's ID in the mount's PID namespace. If /proc is that of an outer namespace, it shows another thread
-// under that ID, so the mount treats every caller as anonymous (journal/bug-wb2-foreign-proc.md).
+// under that ID, so the mount treats every caller as anonymous (journal/bugs/wb2-foreign-proc.md).
 
 import (
 	"os"

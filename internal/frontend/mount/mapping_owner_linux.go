@@ -2,7 +2,7 @@ package mount
 
 // Programs use a shared mapping as shared memory, and the kernel reports no store into a cached page. So among the
 // mounts that have a file open with O_RDWR, only its owner has cached pages. It writes them back and drops them when
-// another mount asks for the file (journal/bug-known33-shared-memory.md).
+// another mount asks for the file (journal/bugs/known33-shared-memory.md).
 
 import (
 	"context"
@@ -135,7 +135,7 @@ func (f *fileSystem) runOwnership(ctx context.Context, file *node, o *ownership)
 }
 
 // dropOwnedPages does not wait for an invalidation once ctx has ended. After another open, the page can be locked by a READ
-// of the next ownership, which waits for the lock of o (journal/bug-chaos2-sendfile-hangs.md).
+// of the next ownership, which waits for the lock of o (journal/bugs/chaos2-sendfile-hangs.md).
 func (f *fileSystem) dropOwnedPages(ctx context.Context, file *node, o *ownership) {
 	finished := make(chan struct{})
 	go func() {

@@ -10,7 +10,7 @@ import (
 
 // The kernel sends O_TRUNC after OPEN, as the same SETATTR as truncate(2). Write-back must buffer the first and commit
 // the second. With default_permissions, truncate(2) begins with a GETATTR by its thread, which removes that thread's
-// entry of node.newHandles. Without it, only a trace tells them apart (journal/bug-file2-reader-commits-o-trunc.md).
+// entry of node.newHandles. Without it, only a trace tells them apart (journal/bugs/file2-reader-commits-o-trunc.md).
 
 // hasTraceCapability reports whether this process has CAP_SYS_PTRACE.
 var hasTraceCapability = sync.OnceValue(func() bool {

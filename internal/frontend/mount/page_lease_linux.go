@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel uses a cached page without a request. So it has pages of a file only while the mount pins a read lease on
-// the file, and they are evicted before that lease is released or runs out (journal/bug-known18-stale-mappings.md).
+// the file, and they are evicted before that lease is released or runs out (journal/bugs/known18-stale-mappings.md).
 
 const (
 	// evictionMargin is the remaining time of a lease at which the eviction starts.

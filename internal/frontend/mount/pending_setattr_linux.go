@@ -1,7 +1,7 @@
 package mount
 
 // The kernel always applies the size in a reply to SETATTR, after an unknown delay. If that size is from before another client's
-// append, it undoes the raise for a stat, and discards the stores that followed (journal/bug-page1-setattr-lowers-size.md).
+// append, it undoes the raise for a stat, and discards the stores that followed (journal/bugs/page1-setattr-lowers-size.md).
 
 import (
 	"context"

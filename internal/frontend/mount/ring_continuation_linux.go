@@ -2,7 +2,7 @@ package mount
 
 // After a short count, io_uring calls the file system again for the rest of the buffer. Some kernels do not advance the offset of
 // an asynchronous call on FUSE, so that continuation starts at the call's first offset again: a read would repeat bytes, and
-// a write would misplace them. The mount refuses it, and the program gets the short count (journal/bug-ring1-continuation-at-old-offset.md).
+// a write would misplace them. The mount refuses it, and the program gets the short count (journal/bugs/ring1-continuation-at-old-offset.md).
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package mount
 
 // Some kernels do not advance a descriptor's offset after an io_uring call at offset -1, so the next such call would transfer the
-// same range. The mount refuses it if it finds its entry in a submission queue (journal/bug-ring2-current-offset.md).
+// same range. The mount refuses it if it finds its entry in a submission queue (journal/bugs/ring2-current-offset.md).
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package mount
 
 // Only some builds of Linux 7.3 fail to advance the offset of an io_uring call, and on the others the guards against that refuse
-// correct calls. So the mount measures its kernel, on a file of the probes' directory (journal/bug-ring4-guard-on-correct-kernel.md).
+// correct calls. So the mount measures its kernel, on a file of the probes' directory (journal/bugs/ring4-guard-on-correct-kernel.md).
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package mount
 
 // io_uring continues a read that has reached the end of the file. If the file has grown meanwhile, the mount serves that
-// request only from a generation that has the bytes which the call has received (journal/bug-retry1-continued-short-reads.md).
+// request only from a generation that has the bytes which the call has received (journal/bugs/retry1-continued-short-reads.md).
 
 import (
 	"context"

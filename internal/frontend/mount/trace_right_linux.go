@@ -1,7 +1,7 @@
 package mount
 
 // Ordinary programs get wrong results from a mount that may trace none of them, so that needs Options.AllowUntraced
-// (journal/bug-known11-untraced-callers.md).
+// (journal/bugs/known11-untraced-callers.md).
 
 import (
 	"os"

@@ -2,7 +2,7 @@ package mount
 
 // An untraced request that follows another one may be a later part of its call, or a new call. After a change of the file,
 // the new generation is right for both if it still has the bytes that the call can have received. Otherwise the mount
-// refuses the request, which gives a short count or EINTR (journal/bug-known11-untraced-callers.md).
+// refuses the request, which gives a short count or EINTR (journal/bugs/known11-untraced-callers.md).
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package mount
 
 // A default mount can still have single callers that it cannot trace: io_uring, and without CAP_SYS_PTRACE a process
-// that is not dumpable. It commits only the first request of the latter's large write (journal/bug-known11-untraced-callers.md).
+// that is not dumpable. It commits only the first request of the latter's large write (journal/bugs/known11-untraced-callers.md).
 
 import (
 	"os"
@@ -26,7 +26,7 @@ func (f *fileSystem) mayEndCall(threadID uint32) bool {
 }
 
 // mayEndWrite is mayEndCall for a write whose thread is in call. It excludes asynchronous calls, because their programs
-// fail after EINTR, and can drop the rest of a write after a short count (journal/bug-map3-io-uring-short-writes.md).
+// fail after EINTR, and can drop the rest of a write after a short count (journal/bugs/map3-io-uring-short-writes.md).
 func (f *fileSystem) mayEndWrite(threadID uint32, call systemCall) bool {
 	return !call.isAsynchronous() && f.mayEndCall(threadID)
 }
