@@ -1,4 +1,4 @@
-// Package knownbug marks the checks that fail because of a bug in the README's known issues.
+// Package knownbug marks the checks that fail because of a bug in docs/known-issues.md.
 //
 // A test sets its case up as usual, so a failure of the setup still fails it, and wraps only the
 // assertions that the bug breaks:
@@ -29,7 +29,7 @@ type Reporter interface {
 func ExpectFailure(t Reporter, bugID string, check func(t require.TestingT)) {
 	t.Helper()
 	if !runCheck(t, bugID, check) && os.Getenv(strictVariable) == "" {
-		t.Errorf("known bug %s did not show; if it is fixed, remove this marker and its line in README.md", bugID)
+		t.Errorf("known bug %s did not show; if it is fixed, remove this marker and its line in docs/known-issues.md", bugID)
 	}
 }
 

@@ -18,7 +18,7 @@ func listMatches(pattern, text string) (values []string) {
 	return values
 }
 
-func TestReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+func TestKnownIssuesListExactlyTheMarkedBugs(t *testing.T) {
 	module := os.DirFS("../../..")
 	var markedIDs []string
 	require.NoError(t, fs.WalkDir(module, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -30,7 +30,7 @@ func TestReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 		return err
 	}))
 	slices.Sort(markedIDs)
-	readme, err := fs.ReadFile(module, "README.md")
+	document, err := fs.ReadFile(module, "docs/known-issues.md")
 	require.NoError(t, err)
-	require.ElementsMatch(t, slices.Compact(markedIDs), listMatches(`(?m)^\| ([a-z]+\d+[\w-]*) \|`, string(readme)))
+	require.ElementsMatch(t, slices.Compact(markedIDs), listMatches(`(?m)^\| ([a-z]+\d+[\w-]*) \|`, string(document)))
 }
