@@ -57,22 +57,20 @@ func requireOnlyNamedContents(t *testing.T, options simcluster.Options, createFi
 
 // The deadlines fall into every step of a creation, including those after its link has applied.
 func TestCanceledCreationLeavesNoUnnamedContents(t *testing.T) {
-	for _, isAtFeatureLevel1 := range []bool{false, true} {
-		requireOnlyNamedContents(t, simcluster.Options{IsAtFeatureLevel1: isAtFeatureLevel1}, func(t *testing.T, cluster *simcluster.Cluster, writer *client.Volume) {
-			cluster.Net.SetHostFaults("writer", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
-			var appliedFailureCount int
-			for timeout := time.Millisecond; timeout < 120*time.Millisecond; timeout += 3 * time.Millisecond {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				_, err := writer.Create(ctx, format.RootID, fmt.Sprint(timeout), smallFile)
-				cancel()
-				time.Sleep(100 * time.Millisecond)
-				if _, lookupErr := writer.Lookup(t.Context(), format.RootID, fmt.Sprint(timeout)); err != nil && lookupErr == nil {
-					appliedFailureCount++
-				}
+	requireOnlyNamedContents(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster, writer *client.Volume) {
+		cluster.Net.SetHostFaults("writer", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
+		var appliedFailureCount int
+		for timeout := time.Millisecond; timeout < 120*time.Millisecond; timeout += 3 * time.Millisecond {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err := writer.Create(ctx, format.RootID, fmt.Sprint(timeout), smallFile)
+			cancel()
+			time.Sleep(100 * time.Millisecond)
+			if _, lookupErr := writer.Lookup(t.Context(), format.RootID, fmt.Sprint(timeout)); err != nil && lookupErr == nil {
+				appliedFailureCount++
 			}
-			require.NotZero(t, appliedFailureCount)
-		})
-	}
+		}
+		require.NotZero(t, appliedFailureCount)
+	})
 }
 
 func TestCreationWithFailedConditionLeavesNoContents(t *testing.T) {

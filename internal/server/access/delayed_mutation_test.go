@@ -296,14 +296,3 @@ func TestCopyOfAppliedTopologyChangeSucceeds(t *testing.T) {
 		require.ErrorIs(t, err, errcode.Exists, "a request with a new ID")
 	})
 }
-
-// A replica of the previous release could not apply the command.
-func TestMutationIDNeedsFeatureLevel2(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel1: true}, func(t *testing.T, cluster *simcluster.Cluster) {
-		c := newCaller(t, cluster, cluster.NewClientConfig("operator"))
-		require.Empty(t, callClusterGroup(c, wire.BeginMutation, &wire.Empty{}).MutationId)
-		setQuota := wire.SetQuota.WithMutationID(make([]byte, rpc.MutationIDSize))
-		_, err := setQuota.Call(t.Context(), c.pool, cluster.Meta[0].GetAddress(), &wire.Quota{Volume: 1})
-		require.ErrorIs(t, err, errcode.UnsupportedVersion)
-	})
-}

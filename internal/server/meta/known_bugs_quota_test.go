@@ -12,13 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-func TestConcurrentExtensionsStayWithinQuotaDuringUpgrade(t *testing.T) {
-	checkConcurrentExtensions(t, simcluster.Options{IsAtFeatureLevel1: true}, func(t *testing.T, extendedCount int64) {
-		require.Positive(t, extendedCount)
-		knownbug.ExpectFailure(t, "known41-upgrade", func(t require.TestingT) { require.EqualValues(t, 1, extendedCount) })
-	})
-}
-
 func TestGrowthWithinQuotaNeedsOnlyItsShard(t *testing.T) {
 	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
 	for name, scenario := range map[string]struct {

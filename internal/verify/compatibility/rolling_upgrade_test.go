@@ -22,14 +22,14 @@ import (
 )
 
 // Servers of the previous release refuse a request with a field that they lack, and so does this test's cluster.
-func TestClientsSendOnlyReleasedFieldsAtFeatureLevel1(t *testing.T) {
+func TestClientsSendOnlyReleasedFieldsAtFeatureLevel2(t *testing.T) {
 	for name, runWorkload := range map[string]func(*testing.T, *simcluster.Cluster){
 		"ContendedAppends": runContendedAppends, "CutOffAppends": runCutOffAppends, "RefusedAppends": runRefusedAppends,
 		"PinnedLease": runPinnedLease, "Restore": runRestore,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			simcluster.Run(t, simcluster.Options{IsAtFeatureLevel1: true}, runWorkload)
+			simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, runWorkload)
 		})
 	}
 }
@@ -96,7 +96,7 @@ func runRestore(t *testing.T, cluster *simcluster.Cluster) {
 	_, err := backup.Write(t.Context(), exporter, backup.Source{VolumeName: "restored"}, &stream)
 	require.NoError(t, err)
 	_, err = backup.Restore(t.Context(), cluster.Dial("importer", nil), &stream)
-	require.ErrorContains(t, err, "upgrade all of them before a restore") // A released server would refuse only the last request.
+	require.NoError(t, err)
 }
 
 func runPinnedLease(t *testing.T, cluster *simcluster.Cluster) {

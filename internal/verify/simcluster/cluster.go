@@ -45,9 +45,9 @@ type Options struct {
 	Logger           *slog.Logger
 	// AreClientsDistant makes clients use the relay whatever their round-trip time.
 	AreClientsDistant bool
-	// IsAtFeatureLevel1 keeps the cluster at that level, as during a rolling upgrade, and fails the test for each field
-	// in a client's request that the release of that level would refuse.
-	IsAtFeatureLevel1 bool
+	// IsAtFeatureLevel2 keeps the cluster at that level, as during a rolling upgrade, and fails the test for each method
+	// and field in a client's request that the release of that level would refuse.
+	IsAtFeatureLevel2 bool
 	// Observe, if set, sees every request that a server receives. It is called concurrently.
 	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
 }

@@ -109,11 +109,11 @@ func (n *Node) CopyDisk() *vfs.MemFS {
 func (n *Node) newNetwork() rpc.Network {
 	network := n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
 	options := n.cluster.options
-	if options.Observe == nil && !options.IsAtFeatureLevel1 {
+	if options.Observe == nil && !options.IsAtFeatureLevel2 {
 		return network
 	}
 	return rpc.ObserveRequests(network, func(caller rpc.Peer, methodName string, request rpc.Message) {
-		if options.IsAtFeatureLevel1 {
+		if options.IsAtFeatureLevel2 {
 			n.cluster.checkReleasedFields(caller, methodName, request)
 		}
 		if options.Observe != nil {
@@ -139,8 +139,8 @@ func (n *Node) newMetaConfig() meta.Config {
 		LogSegmentBytes:     256 << 10,
 		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
 	}
-	if options.IsAtFeatureLevel1 {
-		config.Cluster.MaxFeatureLevel = new(uint32(format.FeatureLevel1))
+	if options.IsAtFeatureLevel2 {
+		config.Cluster.MaxFeatureLevel = new(uint32(format.FeatureLevel2))
 	}
 	if options.ConfigureMeta != nil {
 		options.ConfigureMeta(&config)

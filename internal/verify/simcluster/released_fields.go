@@ -10,32 +10,43 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// level1Fields has a line for each message of the release with feature level 1: its name and its field numbers.
+// level2Fields has a line for each message of the release with feature level 2: its name and its field numbers.
 //
-//go:embed level_1_fields.txt
-var level1Fields string
+//go:embed level_2_fields.txt
+var level2Fields string
 
-var getLevel1Fields = sync.OnceValue(func() map[string][]string {
+// level2Methods has a line for each method of that release.
+//
+//go:embed level_2_methods.txt
+var level2Methods string
+
+var getLevel2Methods = sync.OnceValue(func() []string { return strings.Fields(level2Methods) })
+
+var getLevel2Fields = sync.OnceValue(func() map[string][]string {
 	numbers := map[string][]string{}
-	for line := range strings.Lines(level1Fields) {
+	for line := range strings.Lines(level2Fields) {
 		words := strings.Fields(line)
 		numbers[words[0]] = words[1:]
 	}
 	return numbers
 })
 
-// checkReleasedFields fails the test if a server of feature level 1 would refuse request for an unknown field.
+// checkReleasedFields fails the test if a server of feature level 2 would refuse request for an unknown method or field.
 func (c *Cluster) checkReleasedFields(caller rpc.Peer, methodName string, request rpc.Message) {
-	if _, isProbe := request.(*wire.ReceiptKeyRequest); isProbe || caller.Role != rpc.RoleClient {
-		return // Servers ignore each other's unknown fields, and a refusal answers a probe of the link.
+	if caller.Role != rpc.RoleClient {
+		return // Servers ignore each other's unknown fields.
+	}
+	if !slices.Contains(getLevel2Methods(), methodName) {
+		if _, isReported := c.unreleasedFields.LoadOrStore(methodName, true); !isReported {
+			c.t.Errorf("a client called %s at feature level 2", methodName)
+		}
 	}
 	if message, ok := request.(protoreflect.ProtoMessage); ok {
 		for _, name := range listUnreleasedFields(message.ProtoReflect()) {
 			if _, isReported := c.unreleasedFields.LoadOrStore(name, true); !isReported {
-				c.t.Errorf("a client sent %s in %s at feature level 1", name, methodName)
+				c.t.Errorf("a client sent %s in %s at feature level 2", name, methodName)
 			}
 		}
 	}
@@ -44,7 +55,7 @@ func (c *Cluster) checkReleasedFields(caller rpc.Peer, methodName string, reques
 func listUnreleasedFields(message protoreflect.Message) (names []protoreflect.FullName) {
 	for field, value := range message.Range {
 		switch {
-		case !slices.Contains(getLevel1Fields()[string(message.Descriptor().FullName())], strconv.Itoa(int(field.Number()))):
+		case !slices.Contains(getLevel2Fields()[string(message.Descriptor().FullName())], strconv.Itoa(int(field.Number()))):
 			names = append(names, field.FullName())
 		case field.Message() != nil && field.IsList():
 			for index := range value.List().Len() {
