@@ -6,9 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/configfile"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -50,15 +49,8 @@ type Config struct {
 // Connect reads the client.toml at configPath and connects to its cluster. An empty configPath
 // selects $BLINDFS_CONFIG, or else blindfs/client.toml in [os.UserConfigDir]. ctx bounds only this call.
 func Connect(ctx context.Context, configPath string) (*Client, error) {
-	file, err := config.Load(configPath)
-	if err != nil {
-		return nil, err
-	}
-	clientConfig, err := file.ClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	return dialSession(ctx, clientConfig, file.Volume)
+	connected, err := vfs.Connect(ctx, configPath)
+	return (*Client)(connected), err
 }
 
 // Dial is like [Connect], but reads neither client.toml nor an identity file, and never prompts.
@@ -89,13 +81,6 @@ func Dial(ctx context.Context, c Config) (*Client, error) {
 		return nil, err
 	}
 	clientConfig.Logger = c.Logger
-	return dialSession(ctx, clientConfig, cmp.Or(c.Volume, config.DefaultVolume))
-}
-
-func dialSession(ctx context.Context, clientConfig client.Config, defaultVolume string) (*Client, error) {
-	session, err := client.Dial(ctx, clientConfig)
-	if err != nil {
-		return nil, addContextError(ctx, err)
-	}
-	return (*Client)(sdkclient.New(session, defaultVolume)), nil
+	connected, err := vfs.Dial(ctx, clientConfig, cmp.Or(c.Volume, config.DefaultVolume))
+	return (*Client)(connected), err
 }

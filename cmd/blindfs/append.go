@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -28,7 +28,7 @@ held in memory and is at most 2 GiB.`,
 			if int64(len(data)) > format.MaxWriteSize {
 				return errcode.New(errcode.TooLarge, "standard input exceeds the %d bytes of an atomic append", int64(format.MaxWriteSize))
 			}
-			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+			return target.mutateFile(command.Context(), func(file *vfs.File) error {
 				offset, err := file.Append(data)
 				if err != nil || !printOffset {
 					return err

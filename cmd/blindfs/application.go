@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -27,7 +27,6 @@ type application struct {
 	// connector is the application itself, except in tests with a simulated cluster.
 	connector interface {
 		connect(context.Context) (*connection, error)
-		connectSDK(context.Context) (*sdkConnection, error)
 	}
 }
 
@@ -54,7 +53,7 @@ func (app *application) loadClientConfig() (*config.File, client.Config, error) 
 	return file, clientConfig, err
 }
 
-// connection is the client of one administrative command.
+// connection is the client of one command.
 type connection struct {
 	*client.Client
 	config        client.Config
@@ -63,12 +62,8 @@ type connection struct {
 
 // withConnection adapts a command body that needs a connection.
 func (app *application) withConnection(run func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
-	return withClient(app.connector.connect, run)
-}
-
-func withClient[Client io.Closer](connect func(context.Context) (Client, error), run func(*cobra.Command, Client, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		c, err := connect(command.Context())
+		c, err := app.connector.connect(command.Context())
 		if err != nil {
 			return err
 		}
@@ -87,6 +82,11 @@ func (app *application) connect(ctx context.Context) (*connection, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// openVolume opens a volume for a command on files. An empty name selects the configured volume.
+func (c *connection) openVolume(ctx context.Context, name string) (*vfs.Volume, error) {
+	return vfs.NewClient(c.Client, c.defaultVolume).Volume(ctx, name)
 }
 
 // getTimeout returns the limit of an administrative call.

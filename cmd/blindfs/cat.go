@@ -5,8 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -24,8 +23,8 @@ func newCatCommand(app *application) *cobra.Command {
 				length = format.MaxFileSize
 			}
 			file, err := source.volume.Open(command.Context(), source.path)
-			if allowsIncomplete && errors.Is(err, blindfs.ErrDataMissing) {
-				return sdkextension.ExtendVolume(source.volume).CopyIncomplete(command.Context(), source.path, command.OutOrStdout(), int64(offset), int64(length))
+			if allowsIncomplete && errors.Is(err, errcode.DataMissing) {
+				return source.volume.CopyIncomplete(command.Context(), source.path, command.OutOrStdout(), int64(offset), int64(length))
 			}
 			if err != nil {
 				return err

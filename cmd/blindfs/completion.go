@@ -78,7 +78,7 @@ func (app *application) listCandidates(ctx context.Context, prefix string) (cand
 		})
 		return candidates, err
 	}
-	c, err := app.connectSDK(ctx)
+	c, err := app.connect(ctx)
 	if err != nil {
 		return nil, err
 	}

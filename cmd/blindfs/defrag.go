@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 )
 
@@ -34,7 +34,7 @@ or times, and skips ranges that other clients are writing.`,
 }
 
 // defragmentTree follows no symbolic link, and skips what is removed meanwhile.
-func defragmentTree(ctx context.Context, volume *blindfs.Volume, root string, mode fs.FileMode) (removedCount int, err error) {
+func defragmentTree(ctx context.Context, volume *vfs.Volume, root string, mode fs.FileMode) (removedCount int, err error) {
 	if mode.IsRegular() {
 		return volume.Defragment(ctx, root)
 	}

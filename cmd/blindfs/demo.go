@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -44,8 +44,7 @@ type demo struct {
 	cluster    *devcluster.Cluster
 	app        *application
 	connection *connection
-	sdk        *sdkConnection
-	volume     *blindfs.Volume
+	volume     *vfs.Volume
 }
 
 func newDemoCommand() *cobra.Command {
@@ -87,11 +86,7 @@ func (d *demo) run(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer d.connection.Close()
-	if d.sdk, err = d.app.connectSDK(ctx); err != nil {
-		return err
-	}
-	defer d.sdk.Close()
-	if d.volume, err = d.sdk.Volume(ctx, ""); err != nil {
+	if d.volume, err = d.connection.openVolume(ctx, ""); err != nil {
 		return err
 	}
 
@@ -203,7 +198,7 @@ func (d *demo) showCiphertext(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	id, meta := format.FileID(info.Sys().(*blindfs.Attributes).ID), d.connection.Meta()
+	id, meta := format.FileID(info.Sys().(*vfs.Attributes).ID), d.connection.Meta()
 	cluster, err := meta.GetCluster(ctx)
 	if err != nil {
 		return err
@@ -233,7 +228,6 @@ func (d *demo) showCiphertext(ctx context.Context) error {
 
 // searchDisks stops the servers and fails if one of their files holds the file's name or text.
 func (d *demo) searchDisks() error {
-	d.sdk.Close()
 	d.connection.Close()
 	if err := d.cluster.KillAll(); err != nil {
 		return err

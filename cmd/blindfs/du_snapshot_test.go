@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestUsageOfDeletedSnapshotFails(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, volumes := t.Context(), map[string]*blindfs.Volume{}
+		ctx, volumes := t.Context(), map[string]*vfs.Volume{}
 		for _, host := range []string{"near", "distant"} {
 			var err error
-			volumes[host], err = (*blindfs.Client)(sdkclient.New(cluster.Dial(host, nil), simcluster.VolumeName)).Volume(ctx, "")
+			volumes[host], err = vfs.NewClient(cluster.Dial(host, nil), simcluster.VolumeName).Volume(ctx, "")
 			require.NoError(t, err)
 		}
 		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
@@ -33,6 +33,6 @@ func TestUsageOfDeletedSnapshotFails(t *testing.T) {
 		}()
 		time.Sleep(1500 * time.Millisecond)
 		require.NoError(t, volumes["near"].DeleteSnapshot(ctx, "monday"))
-		require.ErrorIs(t, <-result, blindfs.ErrFileDeleted)
+		require.ErrorIs(t, <-result, errcode.FileDeleted)
 	})
 }

@@ -7,8 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -31,14 +32,14 @@ type usageNode struct {
 
 // usageWalk lists directories in any order, and adds them up in the order of their names.
 type usageWalk struct {
-	volume             *blindfs.Volume
+	volume             *vfs.Volume
 	listings           errgroup.Group
 	countedLinks       map[format.FileID]bool
 	reportSubdirectory func(usageReport)
 }
 
 // measureUsage returns the total of path. reportSubdirectory receives each directory below it, after its own subdirectories.
-func measureUsage(ctx context.Context, volume *blindfs.Volume, path string, reportSubdirectory func(usageReport)) (usageReport, error) {
+func measureUsage(ctx context.Context, volume *vfs.Volume, path string, reportSubdirectory func(usageReport)) (usageReport, error) {
 	info, err := volume.Lstat(ctx, path)
 	if err != nil {
 		return usageReport{}, err
@@ -58,7 +59,7 @@ func getFileUsage(info fs.FileInfo) (usage usageReport, linkedID *format.FileID)
 	if !info.Mode().IsRegular() {
 		return usageReport{}, nil
 	}
-	attributes := info.Sys().(*blindfs.Attributes)
+	attributes := info.Sys().(*vfs.Attributes)
 	if attributes.LinkCount > 1 {
 		linkedID = new(format.FileID(attributes.ID))
 	}
@@ -83,7 +84,7 @@ func (w *usageWalk) listNode(ctx context.Context, node *usageNode, directory fs.
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
 		pathError.Path = node.path
 	}
-	if errors.Is(err, blindfs.ErrFileDeleted) {
+	if errors.Is(err, errcode.FileDeleted) {
 		_, node.volumeErr = w.volume.Lstat(ctx, "/")
 	}
 	node.err = err
@@ -111,7 +112,7 @@ func (w *usageWalk) sumNode(node *usageNode) (usageReport, error) {
 	total.Path, total.RawPath = node.path, getRawName(node.path)
 	for _, child := range node.children {
 		usage, err := w.sumNode(child)
-		if child.volumeErr == nil && (errors.Is(child.err, fs.ErrNotExist) || errors.Is(child.err, blindfs.ErrFileDeleted)) {
+		if child.volumeErr == nil && (errors.Is(child.err, fs.ErrNotExist) || errors.Is(child.err, errcode.FileDeleted)) {
 			continue // The directory was removed after the listing of its parent.
 		} else if err != nil {
 			return total, err

@@ -7,8 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -17,7 +16,7 @@ import (
 func TestUsageIsListedConcurrentlyAndReportedInOrder(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		const roundTrip = 30 * time.Millisecond
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
+		volume, err := vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(t.Context(), "")
 		require.NoError(t, err)
 		var expectedPaths, reportedPaths []string
 		for outer := range 10 {

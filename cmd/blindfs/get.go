@@ -25,7 +25,7 @@ func newGetCommand(app *application) *cobra.Command {
   blindfs get backups:/src.tar - | tar -x`,
 		Args:   cobra.ExactArgs(2),
 		PreRun: limitInterruptDelay,
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, localPath := command.Context(), arguments[1]
 			source, err := c.openLocation(ctx, arguments[0])
 			if err != nil {

@@ -12,10 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -41,14 +39,6 @@ func (h simulatedHost) connect(ctx context.Context) (c *connection, err error) {
 	}
 	c.config.Credentials = h.credentials
 	return c, err
-}
-
-func (h simulatedHost) connectSDK(ctx context.Context) (*sdkConnection, error) {
-	c, err := h.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &sdkConnection{Client: (*blindfs.Client)(sdkclient.New(c.Client, c.defaultVolume))}, nil
 }
 
 func (h simulatedHost) runCommand(ctx context.Context, line string) (string, error) {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // location is a parsed PATH argument.
 type location struct {
-	volume     *blindfs.Volume
+	volume     *vfs.Volume
 	volumeName string
 	// snapshotName is empty for the live volume.
 	snapshotName string
@@ -35,14 +35,14 @@ func parseLocation(argument string) (location, error) {
 	return location{volumeName: match[1], snapshotName: match[2], path: cmp.Or(match[3], "/")}, nil
 }
 
-func (c *sdkConnection) openLocation(ctx context.Context, argument string) (l location, err error) {
+func (c *connection) openLocation(ctx context.Context, argument string) (l location, err error) {
 	if l, err = parseLocation(argument); err != nil {
 		return l, err
 	}
 	if l.volumeName == "" {
-		l.volumeName = c.config.Volume
+		l.volumeName = c.defaultVolume
 	}
-	if l.volume, err = c.Volume(ctx, l.volumeName); err == nil && l.snapshotName != "" {
+	if l.volume, err = c.openVolume(ctx, l.volumeName); err == nil && l.snapshotName != "" {
 		l.volume, err = l.volume.OpenSnapshot(ctx, l.snapshotName)
 	}
 	return l, err
@@ -51,7 +51,7 @@ func (c *sdkConnection) openLocation(ctx context.Context, argument string) (l lo
 // withLocations adapts a command body that is run for each PATH argument. As in coreutils, a
 // failure does not keep the remaining arguments from being processed.
 func (app *application) withLocations(run func(*cobra.Command, location) error) func(*cobra.Command, []string) error {
-	return app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+	return app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 		var failures []error
 		for _, argument := range arguments {
 			target, err := c.openLocation(command.Context(), argument)

@@ -9,16 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -50,7 +49,7 @@ func loseShardMajority(t *testing.T, cluster *simcluster.Cluster, admin *client.
 	time.Sleep(time.Second)
 	for _, node := range nodes[1:] {
 		node.Crash()
-		node.Disk = vfs.NewCrashableMem()
+		node.Disk = pebblevfs.NewCrashableMem()
 	}
 	for _, node := range nodes {
 		node.Start()
@@ -67,7 +66,7 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, admin := t.Context(), cluster.Dial("admin", nil)
-		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := vfs.NewClient(admin, simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		require.NoError(t, volume.Mkdir(ctx, "/cases", 0o755))
 		require.NoError(t, volume.WriteFile(ctx, "/cases/old", []byte("old"), 0o644))
@@ -106,9 +105,9 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 				continue
 			}
 			for _, err := range []error{infoErr, statErr, readErr, volume.Truncate(ctx, path, 0), volume.WriteFile(ctx, path, nil, 0o644)} {
-				require.ErrorIs(t, err, blindfs.ErrDataMissing, path)
+				require.ErrorIs(t, err, errcode.DataMissing, path)
 			}
-			require.ErrorContains(t, sdkextension.ExtendVolume(volume).CopyIncomplete(ctx, path, &bytes.Buffer{}, 0, 1), "only the name")
+			require.ErrorContains(t, volume.CopyIncomplete(ctx, path, &bytes.Buffer{}, 0, 1), "only the name")
 			lostPaths = append(lostPaths, path)
 		}
 		require.NotContains(t, lostPaths, "/cases/old")
@@ -120,7 +119,7 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 		require.Len(t, strings.Fields(output.String()), 61)
 		l.isLong = true
 		output.Reset()
-		require.ErrorIs(t, l.listArgument(ctx, location{volume: volume, path: "/cases"}), blindfs.ErrDataMissing)
+		require.ErrorIs(t, l.listArgument(ctx, location{volume: volume, path: "/cases"}), errcode.DataMissing)
 		require.Equal(t, 61-len(lostPaths), strings.Count(output.String(), "\n"))
 
 		runFsck := func() *fsckState {
@@ -135,9 +134,9 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 		require.Len(t, state.MetadataProblems, len(lostPaths)+1)
 		snapshot, err := volume.OpenSnapshot(ctx, "new")
 		require.NoError(t, err)
-		require.Error(t, snapshot.Diff(ctx, volume, "/", func(blindfs.Difference) error { return nil }), "the changes in the recovered shard were omitted")
+		require.Error(t, snapshot.Diff(ctx, volume, "/", func(vfs.Difference) error { return nil }), "the changes in the recovered shard were omitted")
 
-		_, err = volume.Put(ctx, lostPaths[0], strings.NewReader("replaced"), blindfs.PutOptions{})
+		_, err = volume.Put(ctx, lostPaths[0], strings.NewReader("replaced"), vfs.PutOptions{})
 		require.NoError(t, err)
 		isDirectory, err := location{volume: volume, path: lostPaths[1]}.isDirectory(ctx)
 		require.NoError(t, err)
@@ -155,7 +154,7 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		const fileCount = 30
 		ctx, admin := t.Context(), cluster.Dial("admin", nil)
-		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := vfs.NewClient(admin, simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		require.NoError(t, volume.Mkdir(ctx, "/rotated", 0o755))
 		for index := range fileCount {
@@ -181,7 +180,7 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 		incompleteCount := 0
 		for index := range fileCount {
 			target := location{volume: volume, path: fmt.Sprint("/rotated/", index)}
-			if _, err := volume.Stat(ctx, target.path); errors.Is(err, blindfs.ErrDataMissing) {
+			if _, err := volume.Stat(ctx, target.path); errors.Is(err, errcode.DataMissing) {
 				incompleteCount++
 			}
 			require.NoError(t, restoreAfterConfirmation(command, location{volume: before, snapshotName: "before", path: fmt.Sprint("/log", index)}, target))
@@ -196,7 +195,7 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
 		require.Empty(t, state.DamagedFiles)
 		require.Equal(t, []string{"default:@after"}, state.DamagedSnapshots)
-		require.ErrorIs(t, state.newReport(true).getError(), blindfs.ErrCorrupt)
+		require.ErrorIs(t, state.newReport(true).getError(), errcode.Corrupt)
 	})
 }
 
@@ -205,7 +204,7 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		const fileCount = 60
 		ctx, admin := t.Context(), cluster.Dial("admin", nil)
-		volume, err := (*blindfs.Client)(sdkclient.New(admin, simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := vfs.NewClient(admin, simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		paths := make([]string, fileCount)
 		for index := range paths {
@@ -229,7 +228,7 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 		loseShardMajority(t, cluster, admin, nodes)
 		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
 
-		reader, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("reader", nil), simcluster.VolumeName)).Volume(ctx, "")
+		reader, err := vfs.NewClient(cluster.Dial("reader", nil), simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		var expected []string
 		for _, path := range paths {
@@ -246,9 +245,9 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 
 		// One incomplete file is replaced and another is moved before the next resumption.
 		replaced, moved := string(state.PathsWithoutContents[0]), string(state.PathsWithoutContents[1])
-		_, err = volume.Put(ctx, strings.TrimPrefix(replaced, "default:"), strings.NewReader("new"), blindfs.PutOptions{})
+		_, err = volume.Put(ctx, strings.TrimPrefix(replaced, "default:"), strings.NewReader("new"), vfs.PutOptions{})
 		require.NoError(t, err)
-		require.ErrorIs(t, volume.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"), blindfs.ErrDataMissing, "the writer of the lost commit")
+		require.ErrorIs(t, volume.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"), errcode.DataMissing, "the writer of the lost commit")
 		require.NoError(t, reader.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"))
 		expected = append(slices.DeleteFunc(expected, func(path string) bool { return path == replaced || path == moved }), "default:/moved")
 		require.NoError(t, checker.checkCluster(ctx, state, ""))

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -15,13 +15,13 @@ import (
 // mutateFile opens or creates the file at l for mutate. It starts over if a conditional removal or rename takes
 // the file away before mutate has changed it. A failure after a creation is also an OutcomeUnknown error: the
 // new file must stay, because another client can have opened it.
-func (l location) mutateFile(ctx context.Context, mutate func(*blindfs.File) error) error {
+func (l location) mutateFile(ctx context.Context, mutate func(*vfs.File) error) error {
 	checkedContext := content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
 		info, err := l.volume.Stat(ctx, l.path)
 		if err != nil {
 			return format.FileID{}, err
 		}
-		return info.Sys().(*blindfs.Attributes).ID, nil
+		return info.Sys().(*vfs.Attributes).ID, nil
 	})
 	for isCreated := false; ; {
 		file, err := l.volume.OpenFile(ctx, l.path, os.O_WRONLY, 0)

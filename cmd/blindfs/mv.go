@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -19,7 +19,7 @@ func newMvCommand(app *application) *cobra.Command {
 		Short:   "Rename a file, or move files into a directory, within one volume",
 		Example: "  blindfs mv /draft.txt /final.txt\n  blindfs mv /a.txt /b.txt /archive",
 		Args:    cobra.MinimumNArgs(2),
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, sources := command.Context(), arguments[:len(arguments)-1]
 			target, err := c.openLocation(ctx, arguments[len(sources)])
 			if err != nil {
@@ -45,7 +45,7 @@ func newMvCommand(app *application) *cobra.Command {
 }
 
 // isSingleDirectory reports whether sources is one directory, whose new name may end in a slash.
-func isSingleDirectory(ctx context.Context, c *sdkConnection, sources []string) bool {
+func isSingleDirectory(ctx context.Context, c *connection, sources []string) bool {
 	source, err := c.openLocation(ctx, sources[0])
 	if err != nil || len(sources) > 1 {
 		return false
@@ -55,7 +55,7 @@ func isSingleDirectory(ctx context.Context, c *sdkConnection, sources []string) 
 }
 
 // moveFile adds the destination to movedPaths, and refuses one that is there already.
-func moveFile(ctx context.Context, c *sdkConnection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
+func moveFile(ctx context.Context, c *connection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
 	source, err := c.openLocation(ctx, argument)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func moveFile(ctx context.Context, c *sdkConnection, argument string, target loc
 	if err = checkDifferentFiles(ctx, source, target.path); err == nil {
 		err = source.volume.Rename(ctx, source.path, target.path)
 	}
-	movedPaths[target.path] = err == nil || errors.Is(err, blindfs.ErrOutcomeUnknown)
+	movedPaths[target.path] = err == nil || errors.Is(err, errcode.OutcomeUnknown)
 	return err
 }
 
@@ -89,14 +89,14 @@ func checkDifferentFiles(ctx context.Context, source location, targetPath string
 		if err == nil {
 			info, err = stat(ctx, source.path)
 		}
-		if err == nil && blindfs.SameFile(info, existing) {
+		if err == nil && vfs.SameFile(info, existing) {
 			return errcode.New(errcode.InvalidArgument, "%s and %s are the same file", source.path, targetPath)
 		}
 	}
-	if errors.Is(err, blindfs.ErrDataMissing) {
+	if errors.Is(err, errcode.DataMissing) {
 		return nil // A file whose contents are lost can be moved and replaced.
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrNotDirectory) || errors.Is(err, fs.ErrInvalid) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.NotDirectory) || errors.Is(err, fs.ErrInvalid) {
 		return nil // A link may dangle or loop. Rename reports a path that is wrong.
 	}
 	return err

@@ -9,7 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -43,7 +44,7 @@ func checkStreamFlags(command *cobra.Command) error {
 }
 
 // runTransfer completes options from the flags of command, and calls run with them.
-func (c *sdkConnection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
+func (c *connection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
 	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun {
 		formatName := newNameFormatter(command.OutOrStdout())
 		options.DryRun = func(destination string) error {
@@ -53,10 +54,11 @@ func (c *sdkConnection) runTransfer(command *cobra.Command, options transfer.Opt
 		return run(options)
 	}
 	if verifies, _ := command.Flags().GetBool("verify"); verifies {
-		verifier, err := dialSDK(command.Context(), c.config)
+		session, err := client.Dial(command.Context(), c.config)
 		if err != nil {
 			return err
 		}
+		verifier := &connection{Client: session, config: c.config, defaultVolume: c.defaultVolume}
 		defer verifier.Close()
 		opened, err := verifier.openLocation(command.Context(), volumeArgument)
 		if err != nil {
@@ -84,7 +86,7 @@ func newPutCommand(app *application) *cobra.Command {
   tar -c src | blindfs put - backups:/src.tar`,
 		Args:   cobra.ExactArgs(2),
 		PreRun: limitInterruptDelay,
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, localPath := command.Context(), arguments[0]
 			target, err := c.openLocation(ctx, arguments[1])
 			if err != nil {
@@ -94,7 +96,7 @@ func newPutCommand(app *application) *cobra.Command {
 				if err := checkStreamFlags(command); err != nil {
 					return err
 				}
-				_, err := target.volume.Put(ctx, target.path, openInput(command), blindfs.PutOptions{})
+				_, err := target.volume.Put(ctx, target.path, openInput(command), vfs.PutOptions{})
 				return err
 			}
 			info, err := os.Stat(localPath)

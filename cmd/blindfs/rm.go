@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -33,7 +32,7 @@ func newRmCommand(app *application) *cobra.Command {
 			default:
 				err = target.volume.Remove(command.Context(), target.path)
 			}
-			if ignoresMissing && (errors.Is(err, fs.ErrNotExist) || info == nil && errors.Is(err, blindfs.ErrNotDirectory) && target.isAbsent(command.Context())) {
+			if ignoresMissing && (errors.Is(err, fs.ErrNotExist) || info == nil && errors.Is(err, errcode.NotDirectory) && target.isAbsent(command.Context())) {
 				return nil
 			}
 			return err
@@ -48,5 +47,5 @@ func newRmCommand(app *application) *cobra.Command {
 // isAbsent reports whether l leads to nothing, even through a symbolic link before a final slash.
 func (l location) isAbsent(ctx context.Context) bool {
 	_, err := l.volume.Stat(ctx, l.path)
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, blindfs.ErrNotDirectory)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.NotDirectory)
 }

@@ -23,11 +23,11 @@ func newServeCommand(app *application) *cobra.Command {
 prints the URL, the user name and a password that is generated at each start.`,
 		Example: "  blindfs serve webdav\n  blindfs serve webdav --volume legal --listen 127.0.0.1:0 --json",
 		Args:    cobra.NoArgs,
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, _ []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			if !httpserver.IsLoopback(address) {
 				return errcode.New(errcode.InvalidArgument, "--listen is %q, expected a loopback address such as 127.0.0.1:7090", address)
 			}
-			volume, err := c.Volume(command.Context(), volumeName)
+			volume, err := c.openVolume(command.Context(), volumeName)
 			if err != nil {
 				return err
 			}

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/treecopy"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // openSnapshotLocation returns a path in a snapshot, and the same path in the live volume.
-func (c *sdkConnection) openSnapshotLocation(ctx context.Context, argument string) (past, live location, err error) {
+func (c *connection) openSnapshotLocation(ctx context.Context, argument string) (past, live location, err error) {
 	if past, err = c.openLocation(ctx, argument); err != nil {
 		return past, live, err
 	}
@@ -22,7 +22,7 @@ func (c *sdkConnection) openSnapshotLocation(ctx context.Context, argument strin
 		return past, live, errcode.New(errcode.InvalidArgument, "path is %q, expected @SNAPSHOT/dir/file or VOLUME:@SNAPSHOT/dir/file", argument)
 	}
 	live = location{volumeName: past.volumeName, path: past.path}
-	live.volume, err = c.Volume(ctx, past.volumeName)
+	live.volume, err = c.openVolume(ctx, past.volumeName)
 	return past, live, err
 }
 
@@ -35,7 +35,7 @@ and then replaces each file that differs, atomically. Files that the snapshot la
 interrupted, run it again.`,
 		Example: "  blindfs snapshot restore legal:@monday/briefs\n  blindfs snapshot restore @monday/report.pdf /report-monday.pdf",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx := command.Context()
 			source, target, err := c.openSnapshotLocation(ctx, arguments[0])
 			if err == nil && len(arguments) > 1 {
@@ -81,7 +81,7 @@ func newSnapshotDiffCommand(app *application) *cobra.Command {
 		Short:   "Print the paths that were added (A), deleted (D) or modified (M) since a snapshot",
 		Example: "  blindfs snapshot diff legal:@monday/briefs\n  blindfs snapshot diff @monday --to tuesday",
 		Args:    cobra.ExactArgs(1),
-		RunE: app.withSDK(func(command *cobra.Command, c *sdkConnection, arguments []string) error {
+		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			earlier, later, err := c.openSnapshotLocation(command.Context(), arguments[0])
 			if err == nil && laterName != "" {
 				later.volume, err = later.volume.OpenSnapshot(command.Context(), laterName)
@@ -90,7 +90,7 @@ func newSnapshotDiffCommand(app *application) *cobra.Command {
 				return err
 			}
 			formatName := newNameFormatter(command.OutOrStdout())
-			return earlier.volume.Diff(command.Context(), later.volume, earlier.path, func(difference blindfs.Difference) error {
+			return earlier.volume.Diff(command.Context(), later.volume, earlier.path, func(difference vfs.Difference) error {
 				kind := "M"
 				if difference.Before == nil {
 					kind = "A"

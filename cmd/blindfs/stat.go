@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // fileReport is the JSON form of a file, for stat and ls.
@@ -37,8 +37,8 @@ type anyYearTime struct{ time.Time }
 func (t anyYearTime) MarshalJSON() ([]byte, error) { return json.Marshal(t.Format(time.RFC3339Nano)) }
 
 // describeFile returns the report on the file at path, whose attributes are info.
-func describeFile(ctx context.Context, volume *blindfs.Volume, path, name string, info fs.FileInfo) (report fileReport, err error) {
-	attributes := info.Sys().(*blindfs.Attributes)
+func describeFile(ctx context.Context, volume *vfs.Volume, path, name string, info fs.FileInfo) (report fileReport, err error) {
+	attributes := info.Sys().(*vfs.Attributes)
 	report = fileReport{
 		Name: name, Type: "special", Size: info.Size(), Generation: attributes.Generation, BlockCount: attributes.BlockCount,
 		Mode: info.Mode().String(), UID: attributes.UID, GID: attributes.GID, LinkCount: attributes.LinkCount,

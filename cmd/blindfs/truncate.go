@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 func newTruncateCommand(app *application) *cobra.Command {
@@ -22,7 +22,7 @@ func newTruncateCommand(app *application) *cobra.Command {
 			if !create || !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			return target.mutateFile(command.Context(), func(file *blindfs.File) error { return file.Truncate(int64(size)) })
+			return target.mutateFile(command.Context(), func(file *vfs.File) error { return file.Truncate(int64(size)) })
 		}),
 	}
 	command.Flags().VarP(&size, "size", "s", "new size in bytes")

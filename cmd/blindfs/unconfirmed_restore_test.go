@@ -7,15 +7,15 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestUnconfirmedRestoreReplacesNothing(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx := t.Context()
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		require.NoError(t, volume.WriteFile(ctx, "/brief", []byte("old"), 0o644))
 		require.NoError(t, volume.CreateSnapshot(ctx, "monday"))
@@ -41,7 +41,7 @@ func TestUnconfirmedRestoreReplacesNothing(t *testing.T) {
 func TestUnconfirmedRestoreCreatesTargetWithDotNames(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx := t.Context()
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(ctx, "")
 		require.NoError(t, err)
 		require.NoError(t, volume.MkdirAll(ctx, "/tree/inner", 0o755))
 		require.NoError(t, volume.WriteFile(ctx, "/tree/brief", []byte("old"), 0o644))
@@ -76,8 +76,8 @@ func TestUnconfirmedRestoreCreatesTargetWithDotNames(t *testing.T) {
 		require.ErrorIs(t, restorePath("/tree", "/missing/.."), fs.ErrExist)
 		require.ErrorIs(t, restorePath("/tree", "/missing/../tree/."), fs.ErrExist)
 		require.ErrorIs(t, restorePath("/tree", "/link/missing/.."), fs.ErrExist)
-		require.ErrorIs(t, restorePath("/tree/brief", "/missing/."), blindfs.ErrNotDirectory)
-		require.ErrorIs(t, restorePath("/tree/brief", "/missing/name/"), blindfs.ErrNotDirectory)
+		require.ErrorIs(t, restorePath("/tree/brief", "/missing/."), errcode.NotDirectory)
+		require.ErrorIs(t, restorePath("/tree/brief", "/missing/name/"), errcode.NotDirectory)
 		_, err = volume.Lstat(ctx, "/missing")
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	})

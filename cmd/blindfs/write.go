@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 )
 
@@ -27,7 +27,7 @@ the file reads as zeros. Each 64 MiB of input is written atomically.`,
 		RunE: app.withLocations(func(command *cobra.Command, target location) error {
 			input, buffer := openInput(command), make([]byte, writeChunkSize)
 			readFirstChunk := sync.OnceValues(func() (int, error) { return readChunk(input, buffer) })
-			return target.mutateFile(command.Context(), func(file *blindfs.File) error {
+			return target.mutateFile(command.Context(), func(file *vfs.File) error {
 				byteCount, err := readFirstChunk()
 				for position := int64(offset); ; position += writeChunkSize {
 					if err == nil && byteCount > 0 {

@@ -12,7 +12,7 @@ import (
 	"path"
 	"slices"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // mutationTarget is what a request changes.
@@ -151,7 +151,7 @@ func (e *exchange) adoptTarget(target mutationTarget) error {
 // containsFile reports whether file has a hard link in searched, whose root has the attributes root.
 func (e *exchange) containsFile(searched scope, root, file fs.FileInfo) (bool, error) {
 	err := e.visitTree(searched, root, func(_ string, info fs.FileInfo) error {
-		if blindfs.SameFile(info, file) {
+		if vfs.SameFile(info, file) {
 			return fs.SkipAll
 		}
 		return nil

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // bodyBudget bounds the bodies above maxLockedBodyBytes that are held in memory.
@@ -16,7 +16,7 @@ type bodyBudget struct {
 }
 
 func newBodyBudget() bodyBudget {
-	return bodyBudget{sharedBytes: semaphore.NewWeighted(blindfs.MaxWriteSize), overflowSlot: semaphore.NewWeighted(1)}
+	return bodyBudget{sharedBytes: semaphore.NewWeighted(format.MaxWriteSize), overflowSlot: semaphore.NewWeighted(1)}
 }
 
 // bodyReservation is one body's part of a bodyBudget.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func TestGrowingBodiesFinishWithinTwiceTheBudget(t *testing.T) {
@@ -22,16 +22,16 @@ func TestGrowingBodiesFinishWithinTwiceTheBudget(t *testing.T) {
 			bodies.Go(func() {
 				reservation := bodyReservation{budget: budget}
 				defer reservation.releaseAll()
-				for size := int64(maxLockedBodyBytes); size <= blindfs.MaxWriteSize; size += maxLockedBodyBytes {
+				for size := int64(maxLockedBodyBytes); size <= format.MaxWriteSize; size += maxLockedBodyBytes {
 					assert.NoError(t, reservation.growTo(t.Context(), size))
-					assert.LessOrEqual(t, heldBytes.Add(maxLockedBodyBytes), int64(2*blindfs.MaxWriteSize))
+					assert.LessOrEqual(t, heldBytes.Add(maxLockedBodyBytes), int64(2*format.MaxWriteSize))
 					time.Sleep(time.Second)
 				}
-				heldBytes.Add(-blindfs.MaxWriteSize)
+				heldBytes.Add(-format.MaxWriteSize)
 			})
 		}
 		bodies.Wait()
-		require.True(t, budget.sharedBytes.TryAcquire(blindfs.MaxWriteSize))
+		require.True(t, budget.sharedBytes.TryAcquire(format.MaxWriteSize))
 		require.True(t, budget.overflowSlot.TryAcquire(1))
 	})
 }

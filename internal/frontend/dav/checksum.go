@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -108,7 +107,7 @@ func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksum
 		return cached, nil
 	}
 	volume, _ := e.volume.routePath(name)
-	file, err := sdkextension.ExtendVolume(volume).OpenByInfo(e.ctx, name, listed)
+	file, err := volume.OpenByInfo(e.ctx, name, listed)
 	if err != nil {
 		return sums, err
 	}

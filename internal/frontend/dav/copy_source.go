@@ -4,23 +4,21 @@ import (
 	"io"
 	"math"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/sparse"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // copySource reads a snapshot for Volume.Put, which then keeps its holes.
 type copySource struct {
 	*io.SectionReader
-	volume   sdkextension.Volume
-	snapshot *blindfs.Snapshot
+	snapshot *vfs.Snapshot
 	// dataEnd ends the run of data that SkipHole found last.
 	dataEnd int64
 }
 
-func newCopySource(volume *blindfs.Volume, snapshot *blindfs.Snapshot) *copySource {
+func newCopySource(snapshot *vfs.Snapshot) *copySource {
 	reader := io.NewSectionReader(&download{snapshot: snapshot}, 0, snapshot.Size())
-	return &copySource{SectionReader: reader, volume: sdkextension.ExtendVolume(volume), snapshot: snapshot}
+	return &copySource{SectionReader: reader, snapshot: snapshot}
 }
 
 // SkipHole implements sparse.HoleSkipper.
@@ -28,7 +26,7 @@ func (s *copySource) SkipHole() (run sparse.Run, err error) {
 	position, _ := s.Seek(0, io.SeekCurrent)
 	start := position
 	if position >= s.dataEnd {
-		if start, s.dataEnd, err = s.volume.FindData(s.snapshot, position); err != nil {
+		if start, s.dataEnd, err = s.snapshot.FindData(position); err != nil {
 			return run, err
 		}
 		if s.dataEnd > s.Size() {

@@ -18,10 +18,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/base/httpserver"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -34,12 +33,12 @@ func TestMain(m *testing.M) { os.Exit(devclustertest.RunWithCluster(m)) }
 
 type testServer struct {
 	*testing.T
-	volume  *blindfs.Volume
+	volume  *vfs.Volume
 	handler http.Handler
 	url     string
 }
 
-func newTestServer(t *testing.T, session *blindfs.Client) *testServer {
+func newTestServer(t *testing.T, session *vfs.Client) *testServer {
 	name := strings.ToLower(t.Name())
 	require.NoError(t, session.CreateVolume(t.Context(), name))
 	volume, err := session.Volume(t.Context(), name)
@@ -49,7 +48,7 @@ func newTestServer(t *testing.T, session *blindfs.Client) *testServer {
 
 // startServer serves a new volume on a loopback port.
 func startServer(t *testing.T) *testServer {
-	session, err := blindfs.Connect(t.Context(), "")
+	session, err := vfs.Connect(t.Context(), "")
 	require.NoError(t, err)
 	t.Cleanup(func() { session.Close() })
 	s := newTestServer(t, session)
@@ -290,7 +289,7 @@ func TestLocksFollowTheNamespace(t *testing.T) {
 
 func TestSharedLocksExpire(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("client", nil), ""))
 		shared := strings.Replace(lockInfo, "exclusive", "shared", 1)
 		first := s.acquireLock(http.StatusCreated, "/a", shared, "Timeout", "Second-5")
 		s.acquireLock(http.StatusOK, "/a", shared, "Timeout", "Second-5")
@@ -377,7 +376,7 @@ func FuzzParseIfHeader(f *testing.F) {
 
 func TestOutageIsNeverMissingData(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("client", nil), ""))
 		require.NoError(t, s.volume.WriteFile(t.Context(), "/a", []byte("a"), 0o600))
 		// The first write describes the directory itself, and precedes the reading of its entries.
 		partial := hookRecorder{httptest.NewRecorder(), cluster.Meta[0].Crash}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -79,7 +79,7 @@ func newOptionalSlot(slots *semaphore.Weighted) (tryAcquire func() bool, release
 
 // download adds read-ahead to a snapshot, for one reader.
 type download struct {
-	snapshot *blindfs.Snapshot
+	snapshot *vfs.Snapshot
 	// mayGrow, unless nil, reports whether buffer may exceed minReadAheadBytes.
 	mayGrow func() bool
 	// buffer holds the bytes from bufferOffset on.

@@ -9,8 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -21,7 +20,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add("d", "", uint8(0), "/d/../e")
 	f.Fuzz(func(t *testing.T, path, body string, headerIndex uint8, value string) {
 		simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-			volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")).Volume(t.Context(), simcluster.VolumeName)
+			volume, err := vfs.NewClient(cluster.Dial("client", nil), "").Volume(t.Context(), simcluster.VolumeName)
 			require.NoError(t, err)
 			s := &testServer{T: t, volume: volume, handler: NewHandler(volume, testPassword, slog.New(slog.DiscardHandler))}
 			s.requireStatus(http.StatusCreated, "MKCOL", "/d", "")

@@ -26,7 +26,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // UserName is the user name of the credential.
@@ -48,7 +48,7 @@ const (
 )
 
 type handler struct {
-	volume    *blindfs.Volume
+	volume    *vfs.Volume
 	password  string
 	logger    *slog.Logger
 	transfers *semaphore.Weighted
@@ -87,7 +87,7 @@ type exchange struct {
 	// modifyTime is the one that the request sets, or zero.
 	modifyTime time.Time
 	// observed has the files on which the last checkPreconditions depended.
-	observed blindfs.Preconditions
+	observed vfs.Preconditions
 	// replaced has the scopes whose files the request may overwrite, move or remove.
 	replaced []scope
 	// replacedFiles has, by path, the files in replaced that concern a lock on a directory.
@@ -95,7 +95,7 @@ type exchange struct {
 	// outdatedTokens has the shared locks of other holders that have missed a write to those files. They keep their ETags.
 	outdatedTokens []string
 	// lockedRoot holds the byte-range locks of the last waitUntilExclusive.
-	lockedRoot *blindfs.File
+	lockedRoot *vfs.File
 	// hasHardLinks is set if the request changes a file that has several.
 	hasHardLinks bool
 	// serviceTime is set by updateLocks.
@@ -118,7 +118,7 @@ type exchange struct {
 
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
-func NewHandler(volume *blindfs.Volume, password string, logger *slog.Logger) http.Handler {
+func NewHandler(volume *vfs.Volume, password string, logger *slog.Logger) http.Handler {
 	return &handler{
 		volume: volume, password: password, logger: logger,
 		transfers: semaphore.NewWeighted(maxTransferCount), bodyBudget: newBodyBudget(),

@@ -11,8 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -22,8 +21,8 @@ import (
 func TestListingOfSeveralPagesHasEveryRenamedFile(t *testing.T) {
 	const fileCount = wire.MaxEntriesPerPage + 200
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
-		other, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("other", nil), "")).Volume(t.Context(), strings.ToLower(t.Name()))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
+		other, err := vfs.NewClient(cluster.Dial("other", nil), "").Volume(t.Context(), strings.ToLower(t.Name()))
 		require.NoError(t, err)
 		formatPrefix := func(index int) string { return fmt.Sprintf("/file%d.", index) }
 		for index := range fileCount {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
 )
 
 // Each lock is an extended attribute of the volume's root, named by this prefix and its token. So it is
@@ -68,7 +67,7 @@ func encodeLocks(attributes map[string][]byte, table lockTable) error {
 
 // loadServiceTime sets e.serviceTime.
 func (e *exchange) loadServiceTime() (err error) {
-	e.serviceTime, err = sdkextension.ExtendVolume(e.volume.Volume).GetServiceTime(e.ctx)
+	e.serviceTime, err = e.volume.GetServiceTime(e.ctx)
 	return err
 }
 

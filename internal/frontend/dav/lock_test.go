@@ -11,8 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -26,7 +25,7 @@ func runWithTwoServers(t *testing.T, test func(t *testing.T, cluster *simcluster
 	options := simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 30 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		newServer := func(host string) *testServer {
-			volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial(host, nil), "")).Volume(t.Context(), simcluster.VolumeName)
+			volume, err := vfs.NewClient(cluster.Dial(host, nil), "").Volume(t.Context(), simcluster.VolumeName)
 			require.NoError(t, err)
 			return &testServer{T: t, volume: volume, handler: NewHandler(volume, testPassword, slog.New(slog.DiscardHandler))}
 		}

@@ -13,8 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -98,7 +97,7 @@ func (e *exchange) recordLockedVersions(name string, written map[string]fs.FileI
 			case l.versions == nil:
 				(*table)[index].tag = formatFileTag(written[name])
 			default:
-				if blindfs.SameFile(e.observed[name], written[name]) {
+				if vfs.SameFile(e.observed[name], written[name]) {
 					l.versions.advanceHardLinks(e.observed[name], written[name])
 				}
 				for writtenPath, info := range written {
@@ -135,18 +134,18 @@ func (e *exchange) recordOverwrite(body []byte) error {
 
 // putFile is Volume.Put. It replaces a locked file only in the generation that checkPreconditions has seen.
 // A PUT keeps the user attributes of the replaced file.
-func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOptions) (err error) {
+func (e *exchange) putFile(name string, reader io.Reader, options vfs.PutOptions) (err error) {
 	if len(e.locks) > 0 && !options.NoReplace {
 		if name, err = e.resolvePath(name); err != nil {
 			return err
 		}
 	}
-	extension, inheritedPrefix := sdkextension.ExtendVolume(e.volume.Volume), ""
+	inheritedPrefix := ""
 	if e.request.Method == http.MethodPut {
 		inheritedPrefix = userAttributePrefix
 	}
 	if len(e.listFileTokens(name)) == 0 {
-		return extension.PutInheritingAttributes(e.ctx, name, reader, options, inheritedPrefix)
+		return e.volume.PutInheritingAttributes(e.ctx, name, reader, options, inheritedPrefix)
 	}
 	expected, isObserved := e.observed[name]
 	if !isObserved {
@@ -154,7 +153,7 @@ func (e *exchange) putFile(name string, reader io.Reader, options blindfs.PutOpt
 			return err
 		}
 	}
-	written, err := extension.PutIfUnchanged(e.ctx, name, reader, options, inheritedPrefix, expected)
+	written, err := e.volume.PutIfUnchanged(e.ctx, name, reader, options, inheritedPrefix, expected)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,8 @@ import (
 	"path"
 	"strings"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -75,7 +76,7 @@ func (e *exchange) removeResource() error {
 	if !info.IsDir() && strings.HasSuffix(e.request.URL.Path, "/") {
 		return newStatusError(http.StatusConflict, "the path ends in a slash, but %q is not a collection", e.path)
 	}
-	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || blindfs.SameFile(observed, info)) {
+	if observed := e.observed[e.path]; info.IsDir() && (observed == nil || vfs.SameFile(observed, info)) {
 		if e.expectsEmptyDirectory {
 			return e.removeEmptyDirectory()
 		}
@@ -148,7 +149,7 @@ func (e *exchange) serveCopyOrMove() error {
 		defer e.transfers.Release(1)
 		err = e.copyTree(e.copySource, e.destination, source, isRecursive, mayOverwrite)
 		if err == nil && isLinkMove {
-			err = e.volume.RemoveIfUnchanged(e.ctx, e.path, blindfs.Preconditions{e.path: source})
+			err = e.volume.RemoveIfUnchanged(e.ctx, e.path, vfs.Preconditions{e.path: source})
 		}
 	default:
 		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
@@ -197,7 +198,7 @@ func (e *exchange) prepareCopyOrMove(mayOverwrite bool) (source fs.FileInfo, isV
 		if source, err = e.volume.Stat(e.ctx, e.path); err == nil {
 			isVacant, err = e.prepareDestination(source, mayOverwrite)
 		}
-		if !errors.Is(err, errOverlap) && !errors.Is(err, blindfs.ErrNotEmpty) && !errors.Is(err, blindfs.ErrModified) {
+		if !errors.Is(err, errOverlap) && !errors.Is(err, errcode.NotEmpty) && !errors.Is(err, errcode.Conflict) {
 			break
 		}
 	}
@@ -268,7 +269,7 @@ func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
 			} else if err != nil {
 				return err
 			}
-			if blindfs.SameFile(info, excluded) {
+			if vfs.SameFile(info, excluded) {
 				return errOverlap
 			}
 			visited[getAttributes(info).ID] = true
@@ -290,7 +291,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	if err != nil {
 		return err
 	}
-	options := blindfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
+	options := vfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
 	if !info.IsDir() {
 		return e.copyFile(source, destination, options)
 	}
@@ -314,7 +315,7 @@ func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecu
 	return err
 }
 
-func (e *exchange) copyFile(source, destination string, options blindfs.PutOptions) error {
+func (e *exchange) copyFile(source, destination string, options vfs.PutOptions) error {
 	file, err := e.volume.Open(e.ctx, source)
 	if err != nil {
 		return err
@@ -325,7 +326,7 @@ func (e *exchange) copyFile(source, destination string, options blindfs.PutOptio
 		return err
 	}
 	defer snapshot.Close()
-	return e.putFile(destination, newCopySource(e.volume.Volume, snapshot), options)
+	return e.putFile(destination, newCopySource(snapshot), options)
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

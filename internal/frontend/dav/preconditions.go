@@ -10,10 +10,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
-func getAttributes(info fs.FileInfo) *blindfs.Attributes { return info.Sys().(*blindfs.Attributes) }
+func getAttributes(info fs.FileInfo) *vfs.Attributes { return info.Sys().(*vfs.Attributes) }
 
 // formatTag returns a strong ETag. It includes the ID, because a replacement has its own generations.
 func formatTag(id [16]byte, generation uint64) string { return fmt.Sprintf(`"%x-%d"`, id, generation) }
@@ -31,7 +32,7 @@ func (e *exchange) observeFile(name string) (fs.FileInfo, error) {
 // preconditions may still hold, so it evaluates them and tries again.
 func (e *exchange) changeIfUnchanged(change func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		if err := change(); !errors.Is(err, blindfs.ErrModified) {
+		if err := change(); !errors.Is(err, errcode.Conflict) {
 			return err
 		}
 		if err := e.checkPreconditions(); err != nil {
@@ -131,7 +132,7 @@ func (e *exchange) hasVersionCondition() bool {
 
 // checkPreconditions evaluates the ETags of locks, If, If-Match, If-None-Match and If-Unmodified-Since.
 func (e *exchange) checkPreconditions() error {
-	e.observed = blindfs.Preconditions{}
+	e.observed = vfs.Preconditions{}
 	if err := e.checkLockedVersions(); err != nil {
 		return err
 	}

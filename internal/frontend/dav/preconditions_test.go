@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -20,7 +20,7 @@ func TestConditionalDeleteAndMoveAreAtomic(t *testing.T) {
 		changes := map[string]func() error{
 			"write": func() error { return volume.WriteFile(ctx, "/a", []byte("update"), 0o644) },
 			"replace": func() error {
-				_, err := volume.Put(ctx, "/a", strings.NewReader("update"), blindfs.PutOptions{})
+				_, err := volume.Put(ctx, "/a", strings.NewReader("update"), vfs.PutOptions{})
 				return err
 			},
 		}

@@ -3,7 +3,7 @@ package dav
 import (
 	"time"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // The properties of RFC 4331. Directories have them, and allprop leaves them out.
@@ -16,7 +16,7 @@ const (
 const capacityLifetime = 10 * time.Second
 
 type capacityReport struct {
-	blindfs.Capacity
+	vfs.Capacity
 	expiry time.Time
 }
 

@@ -12,8 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -66,7 +65,7 @@ func TestRcloneWithoutVendorOverwritesNoFile(t *testing.T) {
 
 func TestRcloneOverwritesOnlyItsOwnUploadAfterOutage(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		s.requireStatus(http.StatusCreated, "PUT", "/report", "old")
 		s.requireStatus(http.StatusCreated, "PUT", "/upload", "new", "User-Agent", rcloneAgent)
 		for _, node := range cluster.Meta {
@@ -88,7 +87,7 @@ func TestRcloneOverwritesOnlyItsOwnUploadAfterOutage(t *testing.T) {
 // The verification finds the file, and then cannot read it for its checksums.
 func TestRcloneRepeatsUploadAfterUnreadableVerification(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		contents := strings.Repeat("new", 1<<20)
 		s.requireStatus(http.StatusCreated, "PUT", "/upload", contents, "User-Agent", rcloneAgent)
 		for _, node := range cluster.Storage {
@@ -177,7 +176,7 @@ func TestRcloneGetsNoRemovedFileWithoutChecksum(t *testing.T) {
 // The reads of the first entries wait for the storage servers until the inode of the last entry is reclaimed.
 func TestListingIsRepeatedAfterListedInodeIsReclaimed(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		contents := strings.Repeat("x", 256<<10)
 		s.requireStatus(http.StatusCreated, "PUT", "/file", contents)
 		for index := range listingConcurrency - 1 {

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // recordListing keeps an empty listing on record until a much later one has entries. An earlier one can be another
@@ -27,7 +27,7 @@ func (e *exchange) recordListing(entryCount int) {
 // processes that have listed it too.
 func (e *exchange) removeEmptyDirectory() error {
 	err := e.volume.Remove(e.ctx, e.path)
-	if errors.Is(err, blindfs.ErrNotEmpty) {
+	if errors.Is(err, errcode.NotEmpty) {
 		return newStatusError(http.StatusConflict, "%q has entries that rclone has not listed; to remove them too, run blindfs rm -r, or rclone purge in %v if rclone can list one", e.path, verificationTimeout)
 	}
 	return err

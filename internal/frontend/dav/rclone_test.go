@@ -14,8 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -26,7 +25,7 @@ const (
 
 func runWithSimulatedServer(t *testing.T, test func(s *testServer)) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		test(newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), ""))))
+		test(newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), "")))
 	})
 }
 
@@ -187,8 +186,8 @@ func TestListingHashesOnlySmallHoles(t *testing.T) {
 
 func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s := newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
-		writer, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("writer", nil), "")).Volume(t.Context(), strings.ToLower(t.Name()))
+		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
+		writer, err := vfs.NewClient(cluster.Dial("writer", nil), "").Volume(t.Context(), strings.ToLower(t.Name()))
 		require.NoError(t, err)
 		require.NoError(t, writer.WriteFile(t.Context(), "/report", []byte("100"), 0o644))
 		time.Sleep(time.Minute)

@@ -7,7 +7,7 @@ import (
 	"path"
 	"strings"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // scope is a clean path, and everything below it if isRecursive is set.
@@ -26,12 +26,12 @@ func (s scope) overlaps(other scope) bool { return s.contains(other.root) || oth
 // listLockRanges returns byte-range locks that conflict with those of other scopes if the scopes overlap.
 // A path has one byte for itself and one for its subtree. A scope locks the byte for what it covers
 // exclusively, and shares those of the subtrees around it.
-func listLockRanges(scopes []scope) []blindfs.LockRange {
-	var shared, exclusive []blindfs.LockRange
+func listLockRanges(scopes []scope) []vfs.LockRange {
+	var shared, exclusive []vfs.LockRange
 	for _, s := range scopes {
-		exclusive = append(exclusive, s.getLockRange(blindfs.ExclusiveLock))
+		exclusive = append(exclusive, s.getLockRange(vfs.ExclusiveLock))
 		for ancestor := s.root; ; ancestor = path.Dir(ancestor) {
-			shared = append(shared, scope{ancestor, true}.getLockRange(blindfs.SharedLock))
+			shared = append(shared, scope{ancestor, true}.getLockRange(vfs.SharedLock))
 			if ancestor == "/" {
 				break
 			}
@@ -41,13 +41,13 @@ func listLockRanges(scopes []scope) []blindfs.LockRange {
 }
 
 // getLockRange hashes s to one byte. A collision only makes a mutation wait.
-func (s scope) getLockRange(mode blindfs.LockMode) blindfs.LockRange {
+func (s scope) getLockRange(mode vfs.LockMode) vfs.LockRange {
 	digest := sha256.Sum256([]byte(s.root))
 	offset := int64(binary.BigEndian.Uint64(digest[:])>>2) * 2
 	if s.isRecursive {
 		offset++
 	}
-	return blindfs.LockRange{Mode: mode, Offset: offset, Length: 1}
+	return vfs.LockRange{Mode: mode, Offset: offset, Length: 1}
 }
 
 func checkPathDepth(name string) error {

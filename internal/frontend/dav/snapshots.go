@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -21,10 +21,10 @@ const snapshotsPath = "/" + client.SnapshotsDirectoryName
 
 // routedVolume is the live volume, except that its reads at and below root go to a snapshot.
 type routedVolume struct {
-	*blindfs.Volume
+	*vfs.Volume
 	// root is empty, or snapshotsPath, or the directory of snapshot.
 	root     string
-	snapshot *blindfs.Volume
+	snapshot *vfs.Volume
 }
 
 // routeRequest sets e.volume, and refuses a change of a snapshot.
@@ -64,7 +64,7 @@ func (e *exchange) checkLive(name string) error {
 }
 
 // routePath lets the live root stand for snapshotsPath itself.
-func (v routedVolume) routePath(name string) (*blindfs.Volume, string) {
+func (v routedVolume) routePath(name string) (*vfs.Volume, string) {
 	switch {
 	case v.root == "" || !(scope{v.root, true}).contains(name):
 		return v.Volume, name
@@ -83,7 +83,7 @@ func (v routedVolume) Stat(ctx context.Context, name string) (fs.FileInfo, error
 	return info, err
 }
 
-func (v routedVolume) Open(ctx context.Context, name string) (*blindfs.File, error) {
+func (v routedVolume) Open(ctx context.Context, name string) (*vfs.File, error) {
 	volume, name := v.routePath(name)
 	return volume.Open(ctx, name)
 }

@@ -7,13 +7,14 @@ import (
 	"io/fs"
 	"net/http"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
 	// maxConditionalBodyBytes is the most that one atomic write can hold.
-	maxConditionalBodyBytes = blindfs.MaxWriteSize - 1
+	maxConditionalBodyBytes = format.MaxWriteSize - 1
 	// maxLockedBodyBytes is the most that the holder of a file's lock writes in place without a condition, so that
 	// programs that have the file open keep writing to it. A streamed upload buffers as much.
 	maxLockedBodyBytes = 32 << 20
@@ -49,7 +50,7 @@ func (e *exchange) servePut() error {
 			err = e.applyModifyTime(e.path)
 		}
 	} else {
-		err = e.putNewFile(blindfs.PutOptions{ModTime: e.modifyTime, NoReplace: isConditional})
+		err = e.putNewFile(vfs.PutOptions{ModTime: e.modifyTime, NoReplace: isConditional})
 	}
 	if err == nil {
 		e.writeMutationStatus(isCreated)
@@ -58,7 +59,7 @@ func (e *exchange) servePut() error {
 }
 
 // putNewFile streams the body into a new file, which then takes the name.
-func (e *exchange) putNewFile(options blindfs.PutOptions) error {
+func (e *exchange) putNewFile(options vfs.PutOptions) error {
 	if err := e.transfers.Acquire(e.ctx, 1); err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func (e *exchange) overwriteIfUnchanged() (isCreated bool, err error) {
 			} else if err == nil {
 				err = e.overwriteFile(body, info)
 			}
-			if isChanged := errors.Is(err, blindfs.ErrModified) || errors.Is(err, fs.ErrExist) || isMissing(err); !isChanged {
+			if isChanged := errors.Is(err, errcode.Conflict) || errors.Is(err, fs.ErrExist) || isMissing(err); !isChanged {
 				if err == nil && !isCreated {
 					return e.recordOverwrite(body)
 				}
@@ -97,7 +98,7 @@ func (e *exchange) overwriteFile(body []byte, expected fs.FileInfo) error {
 		return err
 	}
 	if len(e.observed) == 0 {
-		return sdkextension.ExtendVolume(e.volume.Volume).OverwriteFile(e.ctx, e.path, body)
+		return e.volume.OverwriteFile(e.ctx, e.path, body)
 	}
 	return e.volume.WriteFileIfUnchanged(e.ctx, e.path, body, expected)
 }
@@ -110,5 +111,5 @@ func (e *exchange) recreateFile(body []byte) error {
 	if err := cmp.Or(e.checkPreconditions(), e.checkParentLocks(e.path)); err != nil {
 		return err
 	}
-	return translateCreationError(e.putFile(e.path, bytes.NewReader(body), blindfs.PutOptions{NoReplace: true}))
+	return translateCreationError(e.putFile(e.path, bytes.NewReader(body), vfs.PutOptions{NoReplace: true}))
 }

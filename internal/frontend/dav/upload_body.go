@@ -9,8 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // lockCheckInterval is how often a PUT that waits for its body checks its byte-range locks.
@@ -105,7 +104,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 // their session. The request can then only fail, and its locks block every mutation of this server until it does.
 func (r *bodyReader) interruptOnLockLoss(readDone <-chan struct{}) error {
 	for {
-		if err := sdkextension.ExtendVolume(r.volume.Volume).CheckLocks(r.lockedRoot); errors.Is(err, blindfs.ErrLockLost) {
+		if err := r.lockedRoot.CheckLocks(); errors.Is(err, errcode.LockLost) {
 			return errors.Join(err, http.NewResponseController(r.response).SetReadDeadline(time.Now()))
 		}
 		r.nextLockCheck = time.Now().Add(lockCheckInterval)

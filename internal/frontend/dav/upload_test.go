@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -22,8 +22,8 @@ import (
 func TestConditionalPutLosesNoUpdateOfAnotherClient(t *testing.T) {
 	const oneWayDelay, size = 50 * time.Millisecond, 3 * 4096
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, s := t.Context(), newTestServer(t, (*blindfs.Client)(sdkclient.New(cluster.Dial("dav", nil), "")))
-		other, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("other", nil), "")).Volume(ctx, strings.ToLower(t.Name()))
+		ctx, s := t.Context(), newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
+		other, err := vfs.NewClient(cluster.Dial("other", nil), "").Volume(ctx, strings.ToLower(t.Name()))
 		require.NoError(t, err)
 		cluster.Net.SetHostFaults("dav", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
 		changes := map[string]func() error{
@@ -38,7 +38,7 @@ func TestConditionalPutLosesNoUpdateOfAnotherClient(t *testing.T) {
 				return err
 			},
 			"replace": func() error {
-				_, err := other.Put(ctx, "/a", strings.NewReader("update"), blindfs.PutOptions{})
+				_, err := other.Put(ctx, "/a", strings.NewReader("update"), vfs.PutOptions{})
 				return err
 			},
 		}
@@ -75,7 +75,7 @@ func TestConditionalPutSizes(t *testing.T) {
 	}
 	s.url = ""
 	request := s.newRequest("PUT", "/a", strings.NewReader("unread"), "If-Match", "*")
-	request.ContentLength = blindfs.MaxWriteSize
+	request.ContentLength = format.MaxWriteSize
 	s.requireResponse(http.StatusRequestEntityTooLarge, request)
 	s.requireContent("/a", "x")
 }

@@ -13,9 +13,10 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
@@ -29,12 +30,12 @@ const (
 
 // Follower prints what is appended to the file at a path.
 type Follower struct {
-	volume      *blindfs.Volume
+	volume      *vfs.Volume
 	path        string
 	output      io.Writer
 	reportEvent func(string)
 
-	file *blindfs.File
+	file *vfs.File
 	id   [16]byte
 	// window holds the bytes that preceded offset when they were read.
 	window, buffer []byte
@@ -43,7 +44,7 @@ type Follower struct {
 
 // Start prints the last lineCount lines of one generation of the file at path. reportEvent receives a
 // description of each later truncation, replacement and outage.
-func Start(ctx context.Context, volume *blindfs.Volume, path string, lineCount uint, output io.Writer, reportEvent func(string)) (*Follower, error) {
+func Start(ctx context.Context, volume *vfs.Volume, path string, lineCount uint, output io.Writer, reportEvent func(string)) (*Follower, error) {
 	f := &Follower{volume: volume, path: path, output: output, reportEvent: reportEvent, buffer: make([]byte, readBytes)}
 	var err error
 	if f.file, f.id, err = f.openFile(ctx); err != nil {
@@ -58,7 +59,7 @@ func Start(ctx context.Context, volume *blindfs.Volume, path string, lineCount u
 // Close releases the file.
 func (f *Follower) Close() error { return f.file.Close() }
 
-func (f *Follower) openFile(ctx context.Context) (file *blindfs.File, id [16]byte, err error) {
+func (f *Follower) openFile(ctx context.Context) (file *vfs.File, id [16]byte, err error) {
 	if file, err = f.volume.Open(ctx, f.path); err != nil {
 		return nil, id, err
 	}
@@ -66,7 +67,7 @@ func (f *Follower) openFile(ctx context.Context) (file *blindfs.File, id [16]byt
 	if err != nil {
 		return nil, id, errors.Join(err, file.Close())
 	}
-	return file, info.Sys().(*blindfs.Attributes).ID, nil
+	return file, info.Sys().(*vfs.Attributes).ID, nil
 }
 
 func (f *Follower) printLastLines(lineCount uint) error {
@@ -83,13 +84,13 @@ func (f *Follower) printLastLines(lineCount uint) error {
 	f.window = bytes.Clone(f.buffer[:byteCount])
 	start, err := findLastLines(snapshot, lineCount, f.buffer[:windowBytes])
 	if err == nil {
-		_, err = snapshot.WriteRangeTo(f.output, start, blindfs.MaxFileSize)
+		_, err = snapshot.WriteRangeTo(f.output, start, format.MaxFileSize)
 	}
 	return err
 }
 
 // findLastLines returns the offset of the last lineCount lines.
-func findLastLines(snapshot *blindfs.Snapshot, lineCount uint, buffer []byte) (int64, error) {
+func findLastLines(snapshot *vfs.Snapshot, lineCount uint, buffer []byte) (int64, error) {
 	if lineCount == 0 {
 		return snapshot.Size(), nil
 	}
@@ -143,7 +144,7 @@ func (f *Follower) poll(ctx context.Context) error {
 	if err := f.printNewBytes(); err != nil && !errors.Is(err, errcode.FileDeleted) {
 		return err
 	}
-	if statErr != nil || info.Sys().(*blindfs.Attributes).ID == f.id {
+	if statErr != nil || info.Sys().(*vfs.Attributes).ID == f.id {
 		return statErr
 	}
 	file, id, err := f.openFile(ctx)

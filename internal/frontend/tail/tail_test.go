@@ -11,16 +11,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 type fixture struct {
 	*testing.T
 	cluster  *simcluster.Cluster
-	volume   *blindfs.Volume
-	file     *blindfs.File
+	volume   *vfs.Volume
+	file     *vfs.File
 	follower *Follower
 	output   bytes.Buffer
 	events   []string
@@ -30,7 +29,7 @@ type fixture struct {
 func runFollower(t *testing.T, content string, test func(*fixture)) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := &fixture{T: t, cluster: cluster}
-		session := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "logs"))
+		session := vfs.NewClient(cluster.Dial("client", nil), "logs")
 		require.NoError(t, session.CreateVolume(t.Context(), "logs"))
 		var err error
 		f.volume, err = session.Volume(t.Context(), "")

@@ -13,19 +13,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-func createTree(t *testing.T, volume *blindfs.Volume) {
+func createTree(t *testing.T, volume *vfs.Volume) {
 	require.NoError(t, volume.MkdirAll(t.Context(), "/tree/directory", 0o755))
 	require.NoError(t, volume.WriteFile(t.Context(), "/tree/file", []byte("data"), 0o644))
 	require.NoError(t, volume.Symlink(t.Context(), "file", "/tree/link"))
 }
 
 func TestExtremeTimesAreKeptOrReported(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createTree(t, volume)
 		ctx, names := t.Context(), []string{"directory", "file", "link"}
 		for _, seconds := range []int64{-1 << 40, -1 << 32, -1, 0, 1e10, 1 << 40, 1 << 62} {
@@ -56,7 +56,7 @@ func TestExtremeTimesAreKeptOrReported(t *testing.T) {
 }
 
 func TestSpecialModeBitsAreKeptOrReported(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		path := filepath.Join(t.TempDir(), "file")
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
 		require.NoError(t, unix.Chmod(path, 0o7777))
@@ -78,7 +78,7 @@ func (modelessFileSystem) Chmod(_ context.Context, path string, _ fs.FileMode) e
 }
 
 func TestGetKeepsFilesIfChmodIsRefused(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createTree(t, volume)
 		destination, warningCount := t.TempDir(), 0
 		c := newDownloader(volume, Options{Recursive: true, Warn: func(error) { warningCount++ }})
@@ -104,7 +104,7 @@ func TestDownloadNeedsNeitherTruncateNorSync(t *testing.T) {
 }
 
 func TestGetSyncsEveryName(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createTree(t, volume)
 		for source, expected := range map[string][]string{"/tree/file": {"copy"}, "/tree": {"copy", "directory", "file", "link"}} {
 			var mutex sync.Mutex
@@ -126,7 +126,7 @@ func TestGetSyncsEveryName(t *testing.T) {
 }
 
 func TestOwnersAndExtendedAttributesAreKept(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createTree(t, volume)
 		ctx, local, uid := t.Context(), t.TempDir(), cmp.Or(os.Getuid(), 1234)
 		options := Options{Recursive: true, KeepOwners: true, KeepExtendedAttributes: true, CheckpointDirectory: t.TempDir()}
@@ -143,7 +143,7 @@ func TestOwnersAndExtendedAttributesAreKept(t *testing.T) {
 		for _, name := range []string{"directory", "file", "link"} {
 			info, err := volume.Lstat(ctx, "/copy/"+name)
 			require.NoError(t, err)
-			require.EqualValues(t, uid, info.Sys().(*blindfs.Attributes).UID, name)
+			require.EqualValues(t, uid, info.Sys().(*vfs.Attributes).UID, name)
 			attributes, err := volume.ExtendedAttributes(ctx, "/copy/"+name)
 			require.NoError(t, err)
 			require.Equal(t, map[string][]byte{"user.tag": []byte("value")}, attributes, name)

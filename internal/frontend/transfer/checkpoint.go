@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // checkpointRetention is how long a checkpoint outlives its last use.
@@ -99,7 +99,7 @@ func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion 
 	if err != nil {
 		return fileVersion{}
 	}
-	attributes := info.Sys().(*blindfs.Attributes)
+	attributes := info.Sys().(*vfs.Attributes)
 	key := fmt.Sprint(attributes.ID, attributes.Generation, info.Mode(), info.ModTime().UnixNano())
 	if c.KeepOwners || c.KeepExtendedAttributes {
 		extended, err := c.volume.ExtendedAttributes(ctx, path)

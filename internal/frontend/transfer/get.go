@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -18,7 +17,7 @@ import (
 const temporaryPattern = ".blindfs-get-*"
 
 // Get copies path in volume to localPath.
-func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, options Options) error {
+func Get(ctx context.Context, volume *vfs.Volume, path, localPath string, options Options) error {
 	followed, name := localPath, ""
 	if options.IsNameAppended {
 		followed, name = filepath.Split(localPath)
@@ -29,8 +28,8 @@ func Get(ctx context.Context, volume *blindfs.Volume, path, localPath string, op
 	return newDownloader(volume, options).run(ctx, path, localPath)
 }
 
-func newDownloader(volume *blindfs.Volume, options Options) *copier {
-	c := &copier{Options: options, volume: volume, extension: sdkextension.ExtendVolume(volume), source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
+func newDownloader(volume *vfs.Volume, options Options) *copier {
+	c := &copier{Options: options, volume: volume, source: volume, destination: localFileSystem{}, getInodeKey: getVolumeInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
 	c.getMode, c.syncDirectory = fs.FileInfo.Mode, atomicfile.SyncDirectory
 	c.newNameCheck = func(directory string) func(string) error {
@@ -40,7 +39,7 @@ func newDownloader(volume *blindfs.Volume, options Options) *copier {
 }
 
 func getVolumeInodeKey(info fs.FileInfo) any {
-	if attributes := info.Sys().(*blindfs.Attributes); attributes.LinkCount > 1 {
+	if attributes := info.Sys().(*vfs.Attributes); attributes.LinkCount > 1 {
 		return attributes.ID
 	}
 	return nil
@@ -54,7 +53,7 @@ func (c *copier) getFile(ctx context.Context, file *item) (err error) {
 	}
 	// Volume.Get resumes in a new session by itself, unless the file has changed.
 	for range maxAttemptCount - 1 {
-		if err = c.attemptGet(ctx, file); !errors.Is(err, blindfs.ErrSessionExpired) {
+		if err = c.attemptGet(ctx, file); !errors.Is(err, errcode.SessionExpired) {
 			return err
 		}
 	}
@@ -78,7 +77,7 @@ func (c *copier) attemptGet(ctx context.Context, file *item) (err error) {
 		writer.checksum = newSparseChecksum()
 		defer func() { file.checksum = writer.checksum.computeSum() }()
 	}
-	if file.info, err = c.extension.GetFile(ctx, file.source, writer); err == nil {
+	if file.info, err = c.volume.GetFile(ctx, file.source, writer); err == nil {
 		err = writer.extendOverLastHole()
 	}
 	// The contents are kept even if their attributes cannot be.
@@ -148,7 +147,7 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// WriteHole implements blindfs.HoleWriter.
+// WriteHole implements vfs.HoleWriter.
 func (w *sparseWriter) WriteHole(size int64) error {
 	w.offset += size
 	w.progress.ByteCount.Add(size)

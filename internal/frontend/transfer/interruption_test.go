@@ -10,29 +10,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // openVolume returns a client whose calls outlast its session.
-func openVolume(t *testing.T, cluster *simcluster.Cluster, host string) *blindfs.Volume {
+func openVolume(t *testing.T, cluster *simcluster.Cluster, host string) *vfs.Volume {
 	connection := cluster.Dial(host, func(config *client.Config) { config.Timeout = 5 * time.Minute })
-	volume, err := (*blindfs.Client)(sdkclient.New(connection, "")).Volume(t.Context(), simcluster.VolumeName)
+	volume, err := vfs.NewClient(connection, "").Volume(t.Context(), simcluster.VolumeName)
 	require.NoError(t, err)
 	return volume
 }
 
-func runWithVolume(t *testing.T, test func(*testing.T, *simcluster.Cluster, *blindfs.Volume)) {
+func runWithVolume(t *testing.T, test func(*testing.T, *simcluster.Cluster, *vfs.Volume)) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		test(t, cluster, openVolume(t, cluster, "client"))
 	})
 }
 
 func TestTransfersOutliveTheirSession(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 		ctx, path, data := t.Context(), filepath.Join(t.TempDir(), "file"), make([]byte, 48<<20)
 		rand.Read(data)
 		// runInterrupted returns the number of bytes that the transfer has moved.

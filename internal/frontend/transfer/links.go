@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // linkGroup is the names that were listed with one inode. The first is copied, and the others are linked to its copy.
@@ -24,7 +24,7 @@ type linkGroup struct {
 // so the change time must be equal too.
 func isSameSource(first, second fs.FileInfo) bool {
 	key := newLocalVersion(first).key
-	return blindfs.SameFile(first, second) || key != "" && key == newLocalVersion(second).key
+	return vfs.SameFile(first, second) || key != "" && key == newLocalVersion(second).key
 }
 
 // copyLinkGroup links the other names of group, unless they have another file than the one that was copied.
@@ -60,12 +60,12 @@ func (c *copier) copyLinkGroup(ctx context.Context, group *linkGroup) error {
 
 func (c *copier) copyHardLink(ctx context.Context, first, link *item) error {
 	if existing, err := c.destination.Lstat(ctx, link.destination); err == nil {
-		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || blindfs.SameFile(existing, copied)) {
+		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || vfs.SameFile(existing, copied)) {
 			return nil
 		}
 	}
 	return c.createOrReplace(ctx, link.destination, func(path string) error { return c.destination.Link(ctx, first.destination, path) },
-		func() error { return c.extension.ReplaceWithLink(ctx, first.destination, link.destination) })
+		func() error { return c.volume.ReplaceWithLink(ctx, first.destination, link.destination) })
 }
 
 // createOrReplace calls create for destination. If a file is in the way, a link takes its name atomically.

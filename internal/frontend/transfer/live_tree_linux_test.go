@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -31,14 +31,14 @@ func requireLocalContents(t *testing.T, path, expected string) {
 	require.Equal(t, expected, string(actual), path)
 }
 
-func requireVolumeContents(t *testing.T, volume *blindfs.Volume, path, expected string) {
+func requireVolumeContents(t *testing.T, volume *vfs.Volume, path, expected string) {
 	actual, err := volume.ReadFile(t.Context(), path)
 	require.NoError(t, err)
 	require.Equal(t, expected, string(actual), path)
 }
 
 // createLinkedNames gives one file of the volume's /tree all of names.
-func createLinkedNames(t *testing.T, volume *blindfs.Volume, contents string, names ...string) {
+func createLinkedNames(t *testing.T, volume *vfs.Volume, contents string, names ...string) {
 	require.NoError(t, volume.MkdirAll(t.Context(), "/tree", 0o755))
 	require.NoError(t, volume.WriteFile(t.Context(), "/tree/"+names[0], []byte(contents), 0o644))
 	for _, name := range names[1:] {
@@ -47,11 +47,11 @@ func createLinkedNames(t *testing.T, volume *blindfs.Volume, contents string, na
 }
 
 func TestGetLinksOnlyNamesOfTheCopiedFile(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createLinkedNames(t, volume, "signed", "a", "b", "c")
 		destination, c := t.TempDir(), newDownloader(volume, Options{Recursive: true})
 		runAfterListing(c, func() {
-			_, err := volume.Put(t.Context(), "/tree/a", strings.NewReader("draft"), blindfs.PutOptions{})
+			_, err := volume.Put(t.Context(), "/tree/a", strings.NewReader("draft"), vfs.PutOptions{})
 			require.NoError(t, err)
 		})
 		require.NoError(t, c.run(t.Context(), "/tree", destination))
@@ -65,7 +65,7 @@ func TestGetLinksOnlyNamesOfTheCopiedFile(t *testing.T) {
 }
 
 func TestGetRerunKeepsModeChangedAfterListing(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createLinkedNames(t, volume, "private", "file")
 		destination, options := t.TempDir(), Options{Recursive: true, CheckpointDirectory: t.TempDir()}
 		c := newDownloader(volume, options)
@@ -89,7 +89,7 @@ func (crossDeviceFileSystem) Link(_ context.Context, _, newPath string) error {
 }
 
 func TestGetKeepsOldFileIfLinkFails(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createLinkedNames(t, volume, "new", "a", "b")
 		destination, c := t.TempDir(), newDownloader(volume, Options{Recursive: true})
 		require.NoError(t, os.WriteFile(filepath.Join(destination, "b"), []byte("old"), 0o644))
@@ -106,7 +106,7 @@ func TestGetKeepsOldFileIfLinkFails(t *testing.T) {
 }
 
 func TestPutReplacesEachKindOfNameAtomically(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 		ctx, source, observer := t.Context(), t.TempDir(), openVolume(t, cluster, "observer")
 		require.NoError(t, os.WriteFile(filepath.Join(source, "file"), []byte("new"), 0o644))
 		require.NoError(t, os.Link(filepath.Join(source, "file"), filepath.Join(source, "link")))
@@ -131,7 +131,7 @@ func TestPutReplacesEachKindOfNameAtomically(t *testing.T) {
 }
 
 func TestPutSeparatesFilesWithOneInodeNumber(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		source, c := t.TempDir(), newUploader(volume, Options{Recursive: true})
 		for _, name := range []string{"alice", "bob"} {
 			require.NoError(t, os.WriteFile(filepath.Join(source, name), []byte(name), 0o644))
@@ -143,7 +143,7 @@ func TestPutSeparatesFilesWithOneInodeNumber(t *testing.T) {
 			requireVolumeContents(t, volume, "/mail/"+name+".link", name)
 			info, err := volume.Stat(t.Context(), "/mail/"+name)
 			require.NoError(t, err)
-			require.EqualValues(t, 2, info.Sys().(*blindfs.Attributes).LinkCount)
+			require.EqualValues(t, 2, info.Sys().(*vfs.Attributes).LinkCount)
 		}
 	})
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/sparse"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -90,7 +90,7 @@ func TestPutRepeatsAfterStoresIntoMapping(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const size = 48 << 20 // More than Put buffers.
 			mapping := createMappedFile(t, path, size)
-			runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *blindfs.Volume) {
+			runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 				cluster.Net.SetHostFaults("client", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})
 				progress, result := &Progress{}, make(chan error, 1)
 				go func() { result <- Put(t.Context(), volume, path, "/file", Options{Progress: progress}) }()
@@ -111,7 +111,7 @@ func TestPutRepeatsAfterStoresIntoMapping(t *testing.T) {
 
 // In tmpfs, a load makes the page writable, so the store changes no time.
 func TestGetRerunReplacesStoreIntoMappingInTmpfs(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		createLinkedNames(t, volume, "1", "file")
 		destination, options := createTmpfsDirectory(t), Options{Recursive: true, CheckpointDirectory: t.TempDir()}
 		require.NoError(t, Get(t.Context(), volume, "/tree", destination, options))
@@ -193,7 +193,7 @@ func TestRerunComparesContentsWithoutWriteBack(t *testing.T) {
 			source, destination := createDirectory(t), createDirectory(t)
 			sourceMapping := createMappedFile(t, filepath.Join(source, "file"), size)
 			sourceMapping[checksumBlockSize] = 1
-			runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+			runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 				options := Options{Recursive: true, CheckpointDirectory: t.TempDir(), Progress: &Progress{}}
 				putTree := func() error {
 					c := newUploader(volume, options)

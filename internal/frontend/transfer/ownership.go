@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // userNamespace holds the extended attributes that are copied. The others can grant privileges, and mounts do not show them.
@@ -36,7 +36,7 @@ func (c *copier) copyOptionalAttributes(ctx context.Context, entry item, path st
 		return nil
 	}
 	uid, gid := getLocalOwner(entry.info)
-	if attributes, ok := entry.info.Sys().(*blindfs.Attributes); ok {
+	if attributes, ok := entry.info.Sys().(*vfs.Attributes); ok {
 		uid, gid = int(attributes.UID), int(attributes.GID)
 	}
 	if isSymlink {

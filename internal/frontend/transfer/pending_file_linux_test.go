@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // A killed process leaves the names that exist at that moment.
 func TestIncompleteDownloadHasNoName(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 		directory := t.TempDir()
 		path := filepath.Join(directory, "file")
 		cluster.Net.SetHostFaults("reader", simnet.Faults{MinDelay: 10 * time.Millisecond, MaxDelay: 10 * time.Millisecond})

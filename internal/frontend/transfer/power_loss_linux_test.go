@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -25,7 +25,7 @@ func TestDownloadSurvivesPowerLoss(t *testing.T) {
 		t.Skipf("no loop mount of ext4: %v: %s", err, output)
 	}
 	defer runCommand("umount", "--lazy", directory)
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		for index, name := range []string{"replaced", "replaced", "new"} {
 			require.NoError(t, volume.WriteFile(t.Context(), name, fmt.Append(nil, index), 0o600))
 			require.NoError(t, Get(t.Context(), volume, name, filepath.Join(directory, name), Options{Progress: &Progress{}}))

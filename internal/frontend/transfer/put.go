@@ -7,20 +7,20 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // maxAttemptCount bounds the copies of a file that keeps changing, or whose transfer keeps being interrupted.
 const maxAttemptCount = 3
 
 // Put copies localPath to path in volume.
-func Put(ctx context.Context, volume *blindfs.Volume, localPath, path string, options Options) error {
+func Put(ctx context.Context, volume *vfs.Volume, localPath, path string, options Options) error {
 	return newUploader(volume, options).run(ctx, localPath, path)
 }
 
-func newUploader(volume *blindfs.Volume, options Options) *copier {
-	c := &copier{Options: options, volume: volume, extension: sdkextension.ExtendVolume(volume), source: localFileSystem{}, destination: volume, getInodeKey: getLocalInodeKey}
+func newUploader(volume *vfs.Volume, options Options) *copier {
+	c := &copier{Options: options, volume: volume, source: localFileSystem{}, destination: volume, getInodeKey: getLocalInodeKey}
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.putFile, getLocalVersion, c.getVolumeVersion
 	c.getMode = getLocalPermissions
 	c.newNameCheck = func(string) func(string) error { return func(string) error { return nil } }
@@ -52,15 +52,15 @@ func (c *copier) attemptPut(ctx context.Context, file *item) (canRepeat bool, er
 	}
 	put := c.volume.Put
 	if file.replacesAnyFile {
-		put = c.extension.ReplaceWithFile
+		put = c.volume.ReplaceWithFile
 	}
 	if !file.info.Mode().IsRegular() {
-		_, err = put(ctx, file.destination, reader, blindfs.PutOptions{})
+		_, err = put(ctx, file.destination, reader, vfs.PutOptions{})
 		return false, err
 	}
-	options := blindfs.PutOptions{Mode: c.getFileMode(*file), ModTime: file.info.ModTime()}
+	options := vfs.PutOptions{Mode: c.getFileMode(*file), ModTime: file.info.ModTime()}
 	switch _, err = put(ctx, file.destination, reader, options); {
-	case errors.Is(err, blindfs.ErrSessionExpired), errors.Is(err, blindfs.ErrUnavailable):
+	case errors.Is(err, errcode.SessionExpired), errors.Is(err, errcode.Unavailable):
 		// The process may have been suspended. During an outage, the next attempt fails before it reads.
 		offset, _ := source.Seek(0, io.SeekCurrent)
 		return offset > 0, err

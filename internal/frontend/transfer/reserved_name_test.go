@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestPutContinuesPastReservedName(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *blindfs.Volume) {
+	runWithVolume(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
 		const directoryCount = 30
 		source := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(source, client.SnapshotsDirectoryName), 0o700))

@@ -11,15 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestSymlinkTimesSurvivePutAndGet(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, source, destination, expected := t.Context(), t.TempDir(), t.TempDir(), time.Unix(1e8, 0)
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), "")).Volume(ctx, simcluster.VolumeName)
+		volume, err := vfs.NewClient(cluster.Dial("client", nil), "").Volume(ctx, simcluster.VolumeName)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(source, "file"), nil, 0o600))
 		for name, target := range map[string]string{"link": "file", "dangling": "missing"} {

@@ -23,8 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -55,7 +54,7 @@ type Options struct {
 	KeepOwners, KeepExtendedAttributes bool
 	// Verifier, if not nil, is the volume through another client, so that no cache stands in for the servers. After
 	// the copy, the types, contents and link targets of both sides are compared.
-	Verifier *blindfs.Volume
+	Verifier *vfs.Volume
 	// DryRun, if not nil, is given the destination of each entry that is not excluded, and nothing is copied.
 	DryRun func(destination string) error
 	// Progress, if not nil, is updated during the copy.
@@ -115,8 +114,7 @@ func getWeight(entry item) int64 { return min(1+entry.info.Size()>>20, maxFileWe
 type copier struct {
 	Options
 	sourceRoot          string
-	volume              *blindfs.Volume
-	extension           sdkextension.Volume // of volume
+	volume              *vfs.Volume
 	source, destination fileSystem
 	copyContent         func(context.Context, *item) error
 	// getInodeKey returns a comparable identity of a source file that has several links, else nil.
@@ -365,7 +363,7 @@ func (c *copier) copySymlink(ctx context.Context, link item) error {
 	}
 	if existing, err := c.destination.Readlink(ctx, link.destination); err != nil || existing != target {
 		err := c.createOrReplace(ctx, link.destination, func(path string) error { return c.createSymlink(ctx, target, path) },
-			func() error { return c.extension.ReplaceWithSymlink(ctx, target, link.destination) })
+			func() error { return c.volume.ReplaceWithSymlink(ctx, target, link.destination) })
 		if err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -30,7 +30,7 @@ func TestOpenFileIsWritableWhileNameShardHasNoQuorum(t *testing.T) {
 		s := &laggingShardScenario{recoveryScenario: newRecoveryScenario(t, cluster, 0)}
 		s.connect()
 		s.createInOtherShard(simcluster.VolumeName, "log", []byte("first"))
-		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(t.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(t.Context(), "")
 		require.NoError(t, err)
 		file, err := volume.OpenFile(t.Context(), "log", os.O_WRONLY, 0)
 		require.NoError(t, err)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -44,7 +44,7 @@ func (s *laggingShardScenario) openDescriptor(kind, name string) (syncedWriter, 
 	if kind != "SDK" {
 		return bufferedWriter{s.Context(), buffered.New(s.volume, kind == "write-back").OpenFile(id, true)}, id
 	}
-	volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+	volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 	require.NoError(s, err)
 	file, err := volume.OpenFile(s.Context(), name, os.O_WRONLY, 0)
 	require.NoError(s, err)
@@ -87,7 +87,7 @@ func TestDescriptorFailsAfterRecoveryHasLostItsCommit(t *testing.T) {
 
 func TestDescriptorFailsAfterRecoveryHasLostItsOpenTruncate(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
-		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 		require.NoError(s, err)
 		for _, name := range []string{"intact", "lost"} {
 			s.createInOtherShard(simcluster.VolumeName, name, []byte("old contents"))

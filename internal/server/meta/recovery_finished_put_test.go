@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -117,7 +117,7 @@ func (s *laggingShardScenario) requireDamaged(volume *client.Volume, name string
 
 func TestRecoveryPublishesNoIntermediateStateOfFinishedPut(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
-		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 		require.NoError(s, err)
 		isolateReplica := callbackReader(func() {
 			if s.contentShard.Load() != getNameShard(s.fetchVolumeID()) {

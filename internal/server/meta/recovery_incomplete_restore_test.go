@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -25,7 +25,7 @@ func TestRestoreSkipsIncompleteFileAndFails(t *testing.T) {
 		s.removeFile("file")
 		s.createInOtherShard(simcluster.VolumeName, "file", []byte("replacement"))
 
-		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 		require.NoError(s, err)
 		snapshot, err := volume.OpenSnapshot(s.Context(), "old")
 		require.NoError(s, err)

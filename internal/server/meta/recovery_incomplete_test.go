@@ -14,8 +14,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
-	"github.com/blindfs/blindfs/internal/frontend/sdkextension"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -32,10 +31,10 @@ func (s *laggingShardScenario) rotateLog(data []byte, lostOffset int64) format.F
 }
 
 func (s *laggingShardScenario) readIncomplete(offset, length int) ([]byte, error) {
-	volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+	volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 	require.NoError(s, err)
 	var output bytes.Buffer
-	err = sdkextension.ExtendVolume(volume).CopyIncomplete(s.Context(), "/log.1", &output, int64(offset), int64(length))
+	err = (*vfs.Volume)(volume).CopyIncomplete(s.Context(), "/log.1", &output, int64(offset), int64(length))
 	return output.Bytes(), err
 }
 

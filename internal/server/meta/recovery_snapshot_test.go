@@ -11,7 +11,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -31,7 +31,7 @@ func (s *laggingShardScenario) addShardWithFile() {
 }
 
 func (s *laggingShardScenario) listDifferences(snapshotName string) (paths []string, err error) {
-	volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
+	volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 	require.NoError(s, err)
 	snapshot, err := volume.OpenSnapshot(s.Context(), snapshotName)
 	require.NoError(s, err)

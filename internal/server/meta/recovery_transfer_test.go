@@ -13,7 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -48,7 +48,7 @@ func TestPutFailsAcrossRecovery(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newRecoveryScenario(t, cluster, 0)
 		s.connect()
-		volume, err := (*blindfs.Client)(sdkclient.New(s.admin, simcluster.VolumeName)).Volume(t.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(t.Context(), "")
 		require.NoError(t, err)
 		data := clienttest.NewRandomBytes(1, 6*content.ChunkSize)
 		_, err = volume.Put(t.Context(), "file", s.newInterruptedReader(data), blindfs.PutOptions{})

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/history"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
@@ -43,7 +43,7 @@ var holdToken = regexp.MustCompile(`token\[0\]=\d+`)
 func traceSequentialRead(t *testing.T, length, bufferSize int) (trace [2]string) {
 	options, takeRequests := recordRequests()
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(t.Context(), "")
 		require.NoError(t, err)
 		require.NoError(t, volume.WriteFile(t.Context(), "/file", make([]byte, length), 0o600))
 		file, err := volume.OpenFile(t.Context(), "/file", os.O_RDONLY, 0)

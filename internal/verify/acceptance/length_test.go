@@ -19,7 +19,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -33,7 +33,7 @@ func traceLength(t *testing.T, length int64) map[string]string {
 	options, takeRequests := recordRequests()
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, data := t.Context(), bytes.Repeat([]byte{1}, int(length))
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
 		require.NoError(t, err)
 		file, err := volume.OpenFile(ctx, "/file", os.O_RDWR|os.O_CREATE, 0o600)
 		require.NoError(t, err)
@@ -73,7 +73,7 @@ func traceLength(t *testing.T, length int64) map[string]string {
 
 		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/file", nil), httptest.NewRecorder()
 		request.SetBasicAuth(dav.UserName, "password")
-		dav.NewHandler(volume, "password", slog.New(slog.DiscardHandler)).ServeHTTP(response, request)
+		dav.NewHandler((*vfs.Volume)(volume), "password", slog.New(slog.DiscardHandler)).ServeHTTP(response, request)
 		require.Equal(t, data, response.Body.Bytes())
 		recordCall("WebDAV GET")(nil, nil)
 	})
@@ -107,7 +107,7 @@ func traceVersions(t *testing.T, length int64) map[string]string {
 		require.NoError(t, pinAndTruncate(length, 1)())
 		recordCall("write after a read of a longer pinned version", func() error { return tree.WriteAt(ctx, info.ID, data, 0) })
 
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("sdk", nil), simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(cluster.Dial("sdk", nil), simcluster.VolumeName)).Volume(ctx, "")
 		require.NoError(t, err)
 		require.NoError(t, volume.CreateSnapshot(ctx, "earlier"))
 		snapshot, err := volume.OpenSnapshot(ctx, "earlier")
@@ -131,7 +131,7 @@ func traceCopies(t *testing.T, length int64) (trace [2]string) {
 	}}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx := t.Context()
-		volume, err := (*blindfs.Client)(sdkclient.New(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
+		volume, err := (*blindfs.Client)(vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName)).Volume(ctx, "")
 		require.NoError(t, err)
 		_, err = volume.Put(ctx, "/file", bytes.NewReader(make([]byte, length)), blindfs.PutOptions{})
 		require.NoError(t, err)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/history"
@@ -45,7 +45,7 @@ func (w *worker) newRegisterCall(now time.Time, kind history.Kind, method string
 }
 
 func openSDKVolume(ctx context.Context, connection *client.Client, name string) (*blindfs.Volume, error) {
-	return (*blindfs.Client)(sdkclient.New(connection, name)).Volume(ctx, "")
+	return (*blindfs.Client)(vfs.NewClient(connection, name)).Volume(ctx, "")
 }
 
 func (w *worker) runExtendedBurst(ctx context.Context, config client.Config) {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
 )
 
@@ -71,7 +72,7 @@ func sendWebDAVRequest(t *testing.T, volume *blindfs.Volume, method, body string
 	request.SetBasicAuth(dav.UserName, password)
 	request.Header.Set("Depth", "0")
 	response := httptest.NewRecorder()
-	dav.NewHandler(volume, password, slog.New(slog.DiscardHandler)).ServeHTTP(response, request)
+	dav.NewHandler((*vfs.Volume)(volume), password, slog.New(slog.DiscardHandler)).ServeHTTP(response, request)
 	return response
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/lock"
-	"github.com/blindfs/blindfs/internal/client/sdkclient"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -84,7 +84,7 @@ func (s *simulation) startLastingWorkload() {
 }
 
 func openSDKVolume(ctx context.Context, dialed *client.Client) (*blindfs.Volume, error) {
-	return (*blindfs.Client)(sdkclient.New(dialed, simcluster.VolumeName)).Volume(ctx, "")
+	return (*blindfs.Client)(vfs.NewClient(dialed, simcluster.VolumeName)).Volume(ctx, "")
 }
 
 // makeCalls ends at the first call that fails or stalls. In each burst, all clients make the same kind of call, so that they race.

@@ -1,0 +1,79 @@
+package vfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// Preconditions maps paths to what Stat returned for them, or to nil if they must not exist. They hold
+// while each path has the same file and, if that is a regular file, the same generation.
+type Preconditions map[string]fs.FileInfo
+
+// RemoveIfUnchanged is like Remove, but fails with [errcode.Conflict] unless expected holds, atomically across clients.
+func (v *Volume) RemoveIfUnchanged(ctx context.Context, path string, expected Preconditions) (err error) {
+	defer wrapPathError(ctx, "remove", path, &err)
+	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.removePath(ctx, path) })
+}
+
+// RenameIfUnchanged is like Rename, with the preconditions of [Volume.RemoveIfUnchanged].
+func (v *Volume) RenameIfUnchanged(ctx context.Context, oldPath, newPath string, expected Preconditions) (err error) {
+	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
+	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.rename(ctx, oldPath, newPath, 0) })
+}
+
+// withNameCheck returns the context for a mutation of the file at path. See content.WithNameCheck.
+func (v *Volume) withNameCheck(ctx context.Context, path string) context.Context {
+	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) { return v.resolveID(ctx, path) })
+}
+
+func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(context.Context) error) error {
+	var conditions []namespace.EntryCondition
+	var ancestry namespace.Ancestry
+	for path, info := range expected {
+		known, isKnown := info.(*fileInfo)
+		if info != nil && !isKnown {
+			return errcode.New(errcode.InvalidArgument, "expected[%q] has type %T, which is not from Stat", path, info)
+		}
+		target, err := v.resolve(ctx, path, followSymlink)
+		if ignoreMissing(err) != nil && !errors.Is(err, errcode.NotDirectory) {
+			return err
+		}
+		if target.exists != isKnown || isKnown && target.info.ID != known.info.ID {
+			return errcode.New(errcode.Conflict, "%q was created, replaced or removed", path)
+		}
+		if len(target.entries) == 0 { // The root has no entry.
+			continue
+		}
+		condition := target.entries[len(target.entries)-1]
+		if isKnown && target.name != "" {
+			condition.Expected = &known.info
+		}
+		conditions, ancestry = append(conditions, condition), append(ancestry, target.entries...)
+	}
+	return v.tree.ChangeIf(ctx, conditions, func(ctx context.Context) error {
+		ctx, err := namespace.WithAncestry(ctx, ancestry)
+		if err != nil {
+			return err
+		}
+		return change(ctx)
+	})
+}
+
+// resolveForChange is resolve for the entry that a removal or rename changes. Under changeIf, it extends the
+// conditions to the path, and fails with Conflict if the path leads elsewhere than it did for them.
+func (v *Volume) resolveForChange(ctx context.Context, path string) (context.Context, location, error) {
+	target, err := v.resolve(ctx, path, keepSymlink)
+	ancestry := target.entries
+	if target.name != "" {
+		ancestry = target.listAncestors()
+	}
+	ctx, conflict := namespace.WithAncestry(ctx, ancestry)
+	return ctx, target, cmp.Or(conflict, err)
+}

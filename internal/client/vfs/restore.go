@@ -1,0 +1,93 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client/treecopy"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Restore copies the file or tree at sourcePath in snapshot to targetPath in v, with holes, modes, owners, times, extended
+// attributes and the hard links within the tree.
+func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
+	source, target, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
+	if err != nil {
+		return err
+	}
+	entry := treecopy.Target{Parent: target.parent, Name: target.name, Exists: target.exists, Info: target.info}
+	err = treecopy.Restore(ctx, v.tree, snapshot.newNode(source), entry, targetPath)
+	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath {
+		err = failure.Err
+		wrapPathError(ctx, failure.Op, failure.Path, &err)
+	}
+	return err
+}
+
+func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) (source, target location, err error) {
+	defer wrapLinkError(ctx, "restore", sourcePath, targetPath, &err)
+	if snapshot.tree.GetSnapshotID() == 0 {
+		return source, target, errcode.New(errcode.InvalidArgument, "snapshot is not from OpenSnapshot")
+	}
+	if source, err = snapshot.resolveExisting(ctx, sourcePath, keepSymlink); err != nil {
+		return source, target, err
+	}
+	directPath, err := v.collapseMissingNames(ctx, targetPath)
+	if err != nil {
+		return source, target, err
+	}
+	if target, err = v.resolve(ctx, directPath, keepSymlink); errors.Is(err, errcode.NotFound) {
+		if err = (location{requiresDirectory: strings.HasSuffix(directPath, "/")}).checkVacant(source.info.Mode); err == nil {
+			err = v.createParents(ctx, directPath)
+		}
+		if err == nil {
+			target, err = v.resolve(ctx, directPath, keepSymlink)
+		}
+	}
+	if err == nil && !target.exists {
+		err = target.checkVacant(source.info.Mode)
+	}
+	return source, target, err
+}
+
+func (v *Volume) createParents(ctx context.Context, path string) error {
+	names := splitPath(path)
+	if len(names) < 2 {
+		return nil
+	}
+	return v.MkdirAll(ctx, "/"+strings.Join(names[:len(names)-1], "/"), 0o755)
+}
+
+// collapseMissingNames applies each "." and ".." of path that follows a missing name. Creating the parents of the
+// result thus cannot make it exist.
+func (v *Volume) collapseMissingNames(ctx context.Context, path string) (string, error) {
+	names := splitPath(path)
+	if !slices.ContainsFunc(names, isDotName) {
+		return path, nil
+	}
+	if names[len(names)-1] == ".." {
+		names = append(names, ".") // It follows a symbolic link that the collapse leaves at the end.
+	}
+	var keptNames []string
+	for _, name := range names {
+		directory := location{exists: true}
+		if isDotName(name) {
+			var err error
+			if directory, err = v.resolve(ctx, "/"+strings.Join(keptNames, "/"), keepSymlink); ignoreMissing(err) != nil {
+				return "", err
+			}
+		}
+		if directory.exists {
+			keptNames = append(keptNames, name)
+		} else if name == ".." {
+			keptNames = keptNames[:len(keptNames)-1]
+		}
+	}
+	if strings.HasSuffix(path, "/") || isDotName(names[len(names)-1]) {
+		keptNames = append(keptNames, "")
+	}
+	return "/" + strings.Join(keptNames, "/"), nil
+}
