@@ -162,6 +162,7 @@ func (b *exporter) queueRecords(ctx context.Context, key *wire.ChangedKey, first
 	if err != nil || state == nil {
 		return err
 	}
+	state.ClearWriter()
 	return b.queueWindows(ctx, format.FileID(key.File), state, firstBlock, records)
 }
 

@@ -71,6 +71,10 @@ func (s *Store) Commit(ctx context.Context, id format.FileID, batch Batch) error
 // CommitIfUnchanged is like Commit, but fails with Conflict if the plaintext has changed since
 // expectedPlaintextGeneration. That must be one that the file has had, or 0 for no condition.
 func (s *Store) CommitIfUnchanged(ctx context.Context, id format.FileID, batch Batch, expectedPlaintextGeneration uint64) error {
+	return s.commitBatch(ctx, id, batch, generationCondition{plaintextGeneration: expectedPlaintextGeneration})
+}
+
+func (s *Store) commitBatch(ctx context.Context, id format.FileID, batch Batch, condition generationCondition) error {
 	if len(batch) == 0 {
 		return nil
 	}
@@ -85,7 +89,7 @@ func (s *Store) CommitIfUnchanged(ctx context.Context, id format.FileID, batch B
 		mutations[index] = change.mutation
 	}
 	t := s.newTransaction(id, mutations...)
-	t.expectedPlaintextGeneration, t.isSolo = expectedPlaintextGeneration, expectedPlaintextGeneration != 0 // A combiner would not check it.
+	t.condition, t.isSolo = condition, condition.plaintextGeneration != 0 // A combiner would not check it.
 	_, err := t.run(ctx)
 	return err
 }

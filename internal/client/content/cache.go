@@ -84,6 +84,7 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 	}
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
 	state.StoredBlockCount, state.ResealCount = committed.GetStoredBlockCount(), 0
+	state.writerSession, state.previousWriterGeneration = committed.GetWriterSession(), committed.GetPreviousWriterGeneration()
 	f.lastState.Store(&state)
 	f.cacheCommittedMap(d, extents, state.Generation)
 

@@ -24,6 +24,8 @@ type Info struct {
 	CommitTime       time.Time
 	// ResealCount is the number of newest generations that changed no plaintext.
 	ResealCount uint64
+	// writerSession and previousWriterGeneration are those of wire.FileState.
+	writerSession, previousWriterGeneration uint64
 }
 
 // GetPlaintextGeneration returns the last generation that did more than reseal the contents.
@@ -72,6 +74,9 @@ func (f *file) decodeState(ctx context.Context, sealed *wire.FileState) (*fileSt
 		StoredBlockCount: sealed.StoredBlockCount,
 		CommitTime:       time.Unix(0, sealed.CommitTimeNs),
 		ResealCount:      sealed.ResealCount,
+
+		writerSession:            sealed.WriterSession,
+		previousWriterGeneration: sealed.PreviousWriterGeneration,
 	}}
 	err = f.UseKeys(ctx, func(keys *seal.FileKeys) (err error) {
 		state.Size, err = keys.OpenLength(sealed.SealedLength, sealed.BlockCount, edgeWriteID)

@@ -24,6 +24,7 @@ type Engine struct {
 	merges      mergeQueue
 	uploadLimit uploadLimit
 	ownCommits  ownCommits
+	ownChanges  *lru.Cache[ownCommitKey, *ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }
@@ -38,6 +39,7 @@ func NewEngine(client *session.Client) *Engine {
 		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
 		blocks:           newBlockCache(cacheBytes),
 		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
+		ownChanges:       session.NewCache[ownCommitKey, *ownChanges](session.MaxCachedFiles),
 		ownCommits:       ownCommits{generations: session.NewCache[ownCommitKey, []uint64](session.MaxCachedFiles)},
 	}
 }

@@ -29,8 +29,7 @@ type transaction struct {
 	// mutations has more than one element only for a Batch, and is empty only for a combiner.
 	mutations  []mutation
 	isCreation bool
-	// expectedPlaintextGeneration, if not 0, is the only plaintext generation that the mutations may follow.
-	expectedPlaintextGeneration uint64
+	condition  generationCondition
 	// expectedFreezes is set under WithNameCheck. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
 	// requiredGeneration is that of the WriteHistory, and committedGeneration that of a COMMITTED reply.
@@ -205,6 +204,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 // queued ones of others to start, uploads the draft and commits it. If the shard cannot use the upload, it repeats
 // that here, because a new attempt would give up the lease.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	if err := t.checkCondition(ctx, start.state); err != nil {
+		return outcome{}, err
+	}
 	if t.shouldDeferDisclosure(start) {
 		defer func() { t.interior = nil }()
 		if isLeaseHeld, err := t.uploadPrefix(ctx, start); !isLeaseHeld {
@@ -242,13 +244,9 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 // buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
 // left out; its own client then runs it and sees the error.
 func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
-	// A later plaintext generation proves a conflict. An earlier one only means that start is from the cache,
-	// so the shard makes the comparison.
-	if generation := start.state.GetPlaintextGeneration(); t.expectedPlaintextGeneration != 0 && generation > t.expectedPlaintextGeneration {
-		return nil, nil, errcode.New(errcode.Conflict, "file %v has plaintext generation %d, expected %d", t.file.ID, generation, t.expectedPlaintextGeneration)
-	}
 	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
-	request.ExpectedGeneration, request.ExpectedFreezes = t.expectedPlaintextGeneration, t.expectedFreezes
+	request.ExpectedGeneration, request.ExpectedFreezes = t.condition.plaintextGeneration, t.expectedFreezes
+	request.AllowOwnChanges = t.condition.allowsOwnChanges && t.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3)
 	request.RequiredGeneration = t.requiredGeneration
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)

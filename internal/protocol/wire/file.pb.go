@@ -150,9 +150,13 @@ type FileState struct {
 	// count until they are swept.
 	StoredBlockCount uint64 `protobuf:"varint,15,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
 	// The number of newest generations that only resealed the contents.
-	ResealCount   uint64 `protobuf:"varint,20,opt,name=reseal_count,json=resealCount,proto3" json:"reseal_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResealCount uint64 `protobuf:"varint,20,opt,name=reseal_count,json=resealCount,proto3" json:"reseal_count,omitempty"`
+	// From feature level 3 on: the session that made every change of the plaintext after previous_writer_generation. It is 0
+	// if the last change combined several sessions. Both are 0 if that change lacked CommitRequest.record_writer.
+	WriterSession            uint64 `protobuf:"varint,6,opt,name=writer_session,json=writerSession,proto3" json:"writer_session,omitempty"`
+	PreviousWriterGeneration uint64 `protobuf:"varint,7,opt,name=previous_writer_generation,json=previousWriterGeneration,proto3" json:"previous_writer_generation,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *FileState) Reset() {
@@ -230,6 +234,20 @@ func (x *FileState) GetStoredBlockCount() uint64 {
 func (x *FileState) GetResealCount() uint64 {
 	if x != nil {
 		return x.ResealCount
+	}
+	return 0
+}
+
+func (x *FileState) GetWriterSession() uint64 {
+	if x != nil {
+		return x.WriterSession
+	}
+	return 0
+}
+
+func (x *FileState) GetPreviousWriterGeneration() uint64 {
+	if x != nil {
+		return x.PreviousWriterGeneration
 	}
 	return 0
 }
@@ -850,7 +868,7 @@ func (x *UnpinRequest) GetPin() *PinID {
 //  2. without `edge`, every extent lies below the current edge block;
 //  3. with `edge`, expected_write_id is empty or the current edge block's write ID;
 //  4. `hole` lies below the current edge block;
-//  5. expected_generation is 0 or the current generation minus reseal_count.
+//  5. expected_generation is 0 or the current generation minus reseal_count, but see allow_own_changes.
 //
 // It fails with StalePlacement or StaleKeyEpoch if an extent is fenced, FileDeleted if the file does
 // not exist, and SessionExpired if the session is over or cloned.
@@ -893,8 +911,12 @@ type CommitRequest struct {
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
 	// If not 0, the commit fails if a recovery has lost this plaintext generation. It needs feature level 2.
 	RequiredGeneration uint64 `protobuf:"varint,75,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Changes by the session of `operation` may follow expected_generation. It needs feature level 3.
+	AllowOwnChanges bool `protobuf:"varint,22,opt,name=allow_own_changes,json=allowOwnChanges,proto3" json:"allow_own_changes,omitempty"`
+	// Set only by the shard's leader, from feature level 3 on. The commit updates FileState.writer_session.
+	RecordWriter  bool `protobuf:"varint,23,opt,name=record_writer,json=recordWriter,proto3" json:"record_writer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1065,6 +1087,20 @@ func (x *CommitRequest) GetRequiredGeneration() uint64 {
 		return x.RequiredGeneration
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetAllowOwnChanges() bool {
+	if x != nil {
+		return x.AllowOwnChanges
+	}
+	return false
+}
+
+func (x *CommitRequest) GetRecordWriter() bool {
+	if x != nil {
+		return x.RecordWriter
+	}
+	return false
 }
 
 // FreezeCount is a value of FileRecord.freeze_count.
@@ -1999,7 +2035,7 @@ var File_file_proto protoreflect.FileDescriptor
 const file_file_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"file.proto\x12\ablindfs\x1a\fcommon.proto\x1a\x10read_lease.proto\"\x8c\x02\n" +
+	"file.proto\x12\ablindfs\x1a\fcommon.proto\x1a\x10read_lease.proto\"\xf1\x02\n" +
 	"\tFileState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2010,7 +2046,9 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\x12$\n" +
 	"\x0ecommit_time_ns\x18\x05 \x01(\x03R\fcommitTimeNs\x12,\n" +
 	"\x12stored_block_count\x18\x0f \x01(\x04R\x10storedBlockCount\x12!\n" +
-	"\freseal_count\x18\x14 \x01(\x04R\vresealCount\"\xab\x01\n" +
+	"\freseal_count\x18\x14 \x01(\x04R\vresealCount\x12%\n" +
+	"\x0ewriter_session\x18\x06 \x01(\x04R\rwriterSession\x12<\n" +
+	"\x1aprevious_writer_generation\x18\a \x01(\x04R\x18previousWriterGeneration\"\xab\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfirst_block\x18\x01 \x01(\x04R\n" +
 	"firstBlock\x12\x1f\n" +
@@ -2061,7 +2099,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc2\x06\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x93\a\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2085,7 +2123,9 @@ const file_file_proto_rawDesc = "" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
 	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12/\n" +
-	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\"#\n" +
+	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
+	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
+	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +

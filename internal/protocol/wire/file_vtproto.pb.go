@@ -61,6 +61,16 @@ func (m *FileState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.PreviousWriterGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousWriterGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.WriterSession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterSession))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CommitTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeNs))
 		i--
@@ -710,6 +720,30 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
+	}
+	if m.RecordWriter {
+		i--
+		if m.RecordWriter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AllowOwnChanges {
+		i--
+		if m.AllowOwnChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ExpectedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedGeneration))
@@ -1724,6 +1758,12 @@ func (m *FileState) SizeVT() (n int) {
 	if m.CommitTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeNs))
 	}
+	if m.WriterSession != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriterSession))
+	}
+	if m.PreviousWriterGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousWriterGeneration))
+	}
 	if m.StoredBlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBlockCount))
 	}
@@ -2013,6 +2053,12 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.ExpectedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedGeneration))
+	}
+	if m.AllowOwnChanges {
+		n += 3
+	}
+	if m.RecordWriter {
+		n += 3
 	}
 	if m.ExpectedFreezes != nil {
 		l = m.ExpectedFreezes.SizeVT()
@@ -2492,6 +2538,44 @@ func (m *FileState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterSession", wireType)
+			}
+			m.WriterSession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriterSession |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWriterGeneration", wireType)
+			}
+			m.PreviousWriterGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousWriterGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4259,6 +4343,46 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowOwnChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowOwnChanges = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordWriter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordWriter = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedFreezes", wireType)

@@ -27,6 +27,9 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 		// The client has seen the level before this server's replica has, and sends the request again.
 		err = errcode.New(errcode.Unavailable, "expected_freezes and required_generation need feature level %d", format.FeatureLevel2)
 	}
+	if err == nil && request.AllowOwnChanges && !s.features.HasLevel(format.FeatureLevel3) {
+		err = errcode.New(errcode.Unavailable, "allow_own_changes needs feature level %d", format.FeatureLevel3)
+	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()
 	}
@@ -129,6 +132,7 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, revoc
 // revocationCount is the gate's at the commit's arrival. After a later revocation, the client must send the commit again.
 func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
 	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
+	request.RecordWriter = s.features.HasLevel(format.FeatureLevel3)
 	accessVersion := s.gate.GetVersion()
 	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
 		if err == nil && s.gate.GetRevocationCount() != revocationCount {

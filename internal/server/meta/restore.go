@@ -18,6 +18,7 @@ func (s *Server) handleRestoreWindow(ctx context.Context, _ rpc.Peer, request *w
 	if err != nil {
 		return nil, err
 	}
+	request.Window.State.ClearWriter() // An older client's backup keeps it as unknown fields.
 	request.CountBlocks = s.features.HasLevel(format.FeatureLevel2)
 	return s.proposeRestore(ctx, request.Id, s.getFileShard(key.File), kindRestoreWindow, request)
 }

@@ -94,7 +94,7 @@ func (e *editor) openForCommit(request *wire.CommitRequest) error {
 // that it combines has finished.
 func (f *file) hasConflict(request *wire.CommitRequest) bool {
 	state := f.record.State
-	if request.ExpectedGeneration != 0 && request.ExpectedGeneration != state.Generation-state.ResealCount {
+	if request.ExpectedGeneration != 0 && !hasExpectedGeneration(state, request) {
 		return true
 	}
 	if edge := request.Edge; edge != nil {
@@ -120,6 +120,23 @@ func (f *file) hasConflict(request *wire.CommitRequest) bool {
 		outcome, _ := session.GetOutcome(f.reader, combined.Operation)
 		return outcome != session.Pending
 	})
+}
+
+func hasExpectedGeneration(state *wire.FileState, request *wire.CommitRequest) bool {
+	expected, current := request.ExpectedGeneration, state.Generation-state.ResealCount
+	if !request.AllowOwnChanges || state.WriterSession != request.Operation.Session {
+		return expected == current
+	}
+	return state.PreviousWriterGeneration <= expected && expected <= current && !format.IsRecoveryBetweenGenerations(expected, current)
+}
+
+// recordWriter precedes a change of the plaintext.
+func recordWriter(state *wire.FileState, request *wire.CommitRequest) {
+	if !request.RecordWriter {
+		state.ClearWriter()
+	} else if writer := request.GetWriterSession(); writer == 0 || writer != state.WriterSession {
+		state.WriterSession, state.PreviousWriterGeneration = writer, state.Generation-state.ResealCount
+	}
 }
 
 // checkTruncation refuses a commit that shrinks the file without a truncation, or whose range tombstone does not fit.
@@ -150,11 +167,13 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 	for _, committed := range request.Extents {
 		e.insertExtent(committed, generation, kind)
 	}
-	if state.Generation = generation; request.Reseal {
+	if request.Reseal {
 		state.ResealCount++
 	} else {
+		recordWriter(state, request)
 		state.CommitTimeNs, state.ResealCount = e.batch.timeNs, 0
 	}
+	state.Generation = generation
 	if edge != nil {
 		e.recordResize(edge.BlockCount)
 		state.BlockCount, state.SealedLength = edge.BlockCount, edge.SealedLength
