@@ -6,7 +6,7 @@ package fragment
 import (
 	"errors"
 	"io/fs"
-	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,9 +29,11 @@ func (s *Store) failIndex(err error) {
 	s.Fail(err)
 }
 
-// isIndexDamage classifies an error of pebble.Open, which has no error value for a table of the wrong size.
+// isIndexDamage classifies an error of pebble.Open, which has no error value for many kinds of damage, such as an
+// invalid OPTIONS file. So everything but a failed system call counts. A needless rebuild costs only time.
 func isIndexDamage(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return !isSystemError || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) recordCorruption() {
@@ -43,13 +45,9 @@ func (s *Store) recordCorruption() {
 }
 
 // removeCorruptIndex empties the index directory if the marker exists. It removes the marker last, so a crash repeats it.
+// It always takes the lock, so that a directory in use fails here and does not count as damaged.
 func (s *Store) removeCorruptIndex() (err error) {
 	fileSystem, directory := s.options.FS, s.getPath("index")
-	if _, err := fileSystem.Stat(s.getPath(corruptionMarkerName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	if err := disk.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
@@ -58,6 +56,11 @@ func (s *Store) removeCorruptIndex() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
+	if _, err := fileSystem.Stat(s.getPath(corruptionMarkerName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	s.options.Logger.Warn("rebuilding the corrupt fragment index from the log", "directory", s.options.Directory)
 	names, err := fileSystem.List(directory)
 	for _, name := range names {
@@ -79,9 +82,9 @@ func (s *Store) findInvalidBlocks(h recordHeader, position segmentlog.Position) 
 	return h.blocks.AndNot(valid), err
 }
 
-// findWorseCopies returns those invalid blocks of a replayed record that pass verification at their current
+// findCorruptDuplicates returns those invalid blocks of a replayed record that pass verification at their current
 // location. The record may be a duplicate that was erased, or may have decayed.
-func (s *Store) findWorseCopies(key Key, invalid Bitmap) (worse Bitmap, err error) {
+func (s *Store) findCorruptDuplicates(key Key, invalid Bitmap) (duplicates Bitmap, err error) {
 	e, err := s.getEntry(key)
 	if err != nil {
 		return Bitmap{}, err
@@ -93,8 +96,8 @@ func (s *Store) findWorseCopies(key Key, invalid Bitmap) (worse Bitmap, err erro
 			if err != nil {
 				return Bitmap{}, err
 			}
-			worse = worse.Or(valid)
+			duplicates = duplicates.Or(valid)
 		}
 	}
-	return worse, nil
+	return duplicates, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"testing"
 
@@ -13,8 +14,8 @@ import (
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
 
-// flipIndexBits flips one bit in each index file whose name contains pattern, at sixteenths / 16 of its size.
-func flipIndexBits(t *testing.T, memory *vfs.MemFS, pattern string, sixteenths int) {
+// flipIndexBits flips one bit in each index file whose name contains pattern, at fraction of its size.
+func flipIndexBits(t *testing.T, memory *vfs.MemFS, pattern string, fraction float64) {
 	names, err := memory.List(testDirectory + "/index")
 	require.NoError(t, err)
 	for _, name := range names {
@@ -23,7 +24,7 @@ func flipIndexBits(t *testing.T, memory *vfs.MemFS, pattern string, sixteenths i
 			require.NoError(t, err)
 			contents, err := io.ReadAll(file)
 			require.NoError(t, errors.Join(err, file.Close()))
-			contents[len(contents)*sixteenths/16] ^= 1
+			contents[int(float64(len(contents))*fraction)] ^= 1
 			writeSegment(t, memory, path, contents)
 		}
 	}
@@ -39,7 +40,7 @@ func TestCorruptIndexIsRebuiltFromLog(t *testing.T) {
 		}
 		mustPut(t, s, ranges...)
 		require.NoError(t, s.Close())
-		flipIndexBits(t, memory, ".sst", sixteenths)
+		flipIndexBits(t, memory, ".sst", float64(sixteenths)/16)
 
 		if damaged, err := Open(s.options); err == nil {
 			_ = damaged.Scrub(t.Context())
@@ -86,7 +87,7 @@ func TestRebuiltIndexDoesNotListErasedBlocksAsLive(t *testing.T) {
 }
 
 func TestIndexWithMissingOrTruncatedFileIsRebuilt(t *testing.T) {
-	for _, pattern := range []string{".sst", "MANIFEST-"} {
+	for _, pattern := range []string{".sst", "MANIFEST-", "OPTIONS-", "marker.format-version."} {
 		for _, isMissing := range []bool{false, true} {
 			t.Run(fmt.Sprint(pattern, " missing=", isMissing), func(t *testing.T) {
 				memory := vfs.NewMem()
@@ -109,4 +110,36 @@ func TestIndexWithMissingOrTruncatedFileIsRebuilt(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestIndexWithDamagedOptionsIsRebuilt(t *testing.T) {
+	const positionCount = 128
+	intact := vfs.NewCrashableMem()
+	s, r := openStore(t, intact), newRange(1, 0, 2)
+	mustPut(t, s, r)
+	require.NoError(t, s.Close())
+	refusalCount := 0
+	for position := range positionCount {
+		options, memory := s.options, intact.CrashClone(vfs.CrashCloneCfg{})
+		options.FS = memory
+		flipIndexBits(t, memory, "OPTIONS-", float64(position)/positionCount)
+		if damaged, err := Open(options); err == nil {
+			require.NoError(t, damaged.Close())
+		} else {
+			refusalCount++
+		}
+		reopened := openStore(t, memory)
+		requireReadable(t, reopened, r)
+		require.NoError(t, reopened.Close())
+	}
+	require.Positive(t, refusalCount, "expected a flipped bit that Pebble refuses")
+}
+
+func TestIndexInUseIsNotRebuilt(t *testing.T) {
+	memory := vfs.NewMem()
+	s := openStore(t, memory)
+	_, err := Open(s.options)
+	require.Error(t, err)
+	_, err = memory.Stat(s.getPath(corruptionMarkerName))
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

@@ -98,13 +98,13 @@ func (s *Store) replayRecord(position segmentlog.Position, prefix []byte) error 
 	if err != nil {
 		return err
 	}
-	worse, err := s.findWorseCopies(h.key, invalid)
+	duplicates, err := s.findCorruptDuplicates(h.key, invalid)
 	if err != nil {
 		return err
 	}
 	// A move is replayed as a put, because a full disk may have had its source removed.
-	if err := s.applyPut(h, position, worse); err != nil {
+	if err := s.applyPut(h, position, duplicates); err != nil {
 		return err
 	}
-	return s.markDamaged(h.key, func(*entry) Bitmap { return invalid.AndNot(worse) })
+	return s.markDamaged(h.key, func(*entry) Bitmap { return invalid.AndNot(duplicates) })
 }
