@@ -356,14 +356,14 @@ func TestDeletedVolumeIsCollected(t *testing.T) {
 		require.NoError(t, administrator.CreateVolume(ctx, "kept"))
 		kept, err := administrator.OpenVolume(ctx, "kept")
 		require.NoError(t, err)
-		keptFile, doomed := createFile(t, kept, "file", []byte("kept")), openVolume(t, administrator)
+		keptFile, volumeToDelete := createFile(t, kept, "file", []byte("kept")), openVolume(t, administrator)
 		for index := range 150 {
-			createFile(t, doomed, fmt.Sprint(index), newRandomBytes(index*100))
+			createFile(t, volumeToDelete, fmt.Sprint(index), newRandomBytes(index*100))
 		}
 		record, err := administrator.FetchVolume(ctx, volumeName)
 		require.NoError(t, err)
 		require.NoError(t, administrator.DeleteVolume(ctx, volumeName))
-		_, err = doomed.Create(ctx, format.RootID, "late", namespace.NewInode{Mode: 0o644, Data: []byte("late")})
+		_, err = volumeToDelete.Create(ctx, format.RootID, "late", namespace.NewInode{Mode: 0o644, Data: []byte("late")})
 		require.ErrorContains(t, err, "was deleted")
 
 		time.Sleep(time.Minute)

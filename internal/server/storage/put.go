@@ -118,7 +118,7 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 // convertShortage replaces NoSpace by Overloaded, which clients retry with backoff, if compaction and the delayed
 // deletions will make room for the put.
 func (s *Server) convertShortage(err error) error {
-	shortage, ok := errors.AsType[*fragment.ShortageError](err)
+	shortage, ok := errors.AsType[*fragment.InsufficientSpaceError](err)
 	if !ok {
 		return err
 	}

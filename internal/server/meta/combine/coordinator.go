@@ -103,7 +103,7 @@ func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 			failstop.RecordPanic()
 			q.coordinator.logger.Error("queue panicked", "file", q.key.File, "panic", value, "stack", string(debug.Stack()))
 			for _, e := range q.entries {
-				e.answer(nil, errQueuePanicked)
+				e.sendResponse(nil, errQueuePanicked)
 				q.coordinator.queuedBytes.Add(-e.getSize())
 			}
 			q.remove()

@@ -59,7 +59,7 @@ func (e *entry) getSize() int64 {
 // isAwaited reports whether a Submit call waits for the answer.
 func (e *entry) isAwaited() bool { return !e.isAnswered && e.waiterCount > 0 }
 
-func (e *entry) answer(response *wire.SubmitResponse, err error) {
+func (e *entry) sendResponse(response *wire.SubmitResponse, err error) {
 	if !e.isAnswered {
 		e.isAnswered, e.response, e.err = true, response, err
 		close(e.answered)

@@ -105,7 +105,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 			granted.combinerID = first.request.CandidateId
 		}
 		granted.grant.EndedFreezes = q.coordinator.shard.FindEndedFreezes(reader, q.key)
-		first.answer(&wire.SubmitResponse{Grant: granted.grant}, nil)
+		first.sendResponse(&wire.SubmitResponse{Grant: granted.grant}, nil)
 		return nil
 	}
 	granted.batch, granted.combinerID = batch, q.combiner.id

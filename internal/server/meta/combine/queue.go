@@ -140,7 +140,7 @@ func (q *queue) deferIfUnsealed(e *entry) bool {
 
 // removeEntry answers an entry, unless it has its answer, and forgets it.
 func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
-	e.answer(response, err)
+	e.sendResponse(response, err)
 	if q.candidate == e {
 		q.endCandidacy(false)
 	}

@@ -95,8 +95,8 @@ func (s *Store) chargeSpace(size int64) {
 	}
 }
 
-// ShortageError is an errcode.NoSpace that may pass without any action by the user.
-type ShortageError struct {
+// InsufficientSpaceError is an errcode.NoSpace that may pass without any action by the user.
+type InsufficientSpaceError struct {
 	error
 	// MissingBytes is what a put of the largest size will still lack after compaction, unless more blocks are deleted.
 	// With less room than that, waiting writers would time out. Each put of the last seconds is assumed to supersede
@@ -104,7 +104,7 @@ type ShortageError struct {
 	MissingBytes int64
 }
 
-func (e *ShortageError) Unwrap() error { return e.error }
+func (e *InsufficientSpaceError) Unwrap() error { return e.error }
 
 // checkSpace returns an error unless a put of size bytes fits. The caller holds the mutex.
 func (s *Store) checkSpace(size int64, useReserve bool) error {
@@ -115,7 +115,7 @@ func (s *Store) checkSpace(size int64, useReserve bool) error {
 		return s.newNoSpaceError()
 	default:
 		expectedBytes := p.getHeadroom(s.counters.usedBytes) - p.unfreeableBytes + p.putBytes - p.earlierPutBytes[0]
-		return &ShortageError{error: s.newNoSpaceError(), MissingBytes: maxRecordSize - expectedBytes}
+		return &InsufficientSpaceError{error: s.newNoSpaceError(), MissingBytes: maxRecordSize - expectedBytes}
 	}
 }
 
