@@ -62,7 +62,7 @@ func (f *fixture) crashMount(m *mountProcess) {
 	<-m.exited
 	m.exitError = nil
 	if unix.Unmount(m.path, unix.MNT_DETACH) != nil {
-		require.NoError(f, exec.Command("fusermount3", "-u", "-z", m.path).Run())
+		require.NoError(f, detachMount(m.path))
 	}
 }
 

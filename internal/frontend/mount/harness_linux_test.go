@@ -282,3 +282,11 @@ func readFile(t *testing.T, path string) string {
 }
 
 func repeatByte(value byte, count int) string { return string(bytes.Repeat([]byte{value}, count)) }
+
+// detachMount removes the mount of a killed process. Root needs no fusermount3.
+func detachMount(mountpoint string) error {
+	if os.Geteuid() == 0 {
+		return unix.Unmount(mountpoint, unix.MNT_DETACH)
+	}
+	return exec.Command("fusermount3", "-u", "-z", mountpoint).Run()
+}

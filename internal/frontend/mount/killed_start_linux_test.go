@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +24,7 @@ func TestMountThatIsKilledWhileStartingExits(t *testing.T) {
 		}
 		m.exitError = nil
 		if m.isMounted(t) {
-			require.NoError(t, exec.Command("fusermount3", "-u", "-z", m.path).Run())
+			require.NoError(t, detachMount(m.path))
 		}
 	}
 }

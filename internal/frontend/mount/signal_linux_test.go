@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -60,7 +59,7 @@ func runDuringInvalidation(t *testing.T, test func(killed *mountProcess, unlocke
 	killed := startMount(t, f.cluster)
 	defer func() {
 		_ = unix.Unmount(killed.path, unix.MNT_FORCE) // This ends the mount if the test has failed.
-		_ = exec.Command("fusermount3", "-u", "-z", killed.path).Run()
+		_ = detachMount(killed.path)
 		<-killed.exited
 		killed.exitError = nil
 	}()
