@@ -109,18 +109,19 @@ func GetDefaultMaxMoves(placementMap *wire.PlacementMap) int {
 	return max(len(newPlanner(placementMap).candidates), 64)
 }
 
-// CountCrowdedGroups returns the number of settled groups that use a failure domain twice, although a running
-// server that is not draining is in a domain that they do not use, and how many of those use only one domain.
-func CountCrowdedGroups(placementMap *wire.PlacementMap) (groupCount, singleDomainCount int) {
+// CountDomainViolations returns the number of settled groups that have several copies in one failure domain, and how
+// many of those have all copies there although a running server that is not draining is in another domain.
+func CountDomainViolations(placementMap *wire.PlacementMap) (groupCount, singleDomainCount int) {
 	p := newPlanner(placementMap)
 	for _, group := range p.Groups {
 		isDuplicate := func(server uint32) bool { return p.sharesDomain(server, removeServer(group.Servers, server)) }
-		isInUnusedDomain := func(server uint32) bool { return !p.sharesDomain(server, group.Servers) }
-		if p.isSettled(group) && slices.ContainsFunc(group.Servers, isDuplicate) && slices.ContainsFunc(p.candidates, isInUnusedDomain) {
-			groupCount++
-			if !slices.ContainsFunc(group.Servers, func(server uint32) bool { return !isDuplicate(server) }) {
-				singleDomainCount++
-			}
+		if !p.isSettled(group) || !slices.ContainsFunc(group.Servers, isDuplicate) {
+			continue
+		}
+		groupCount++
+		isInOtherDomain := func(server uint32) bool { return !p.sharesDomain(server, group.Servers[:1]) }
+		if !slices.ContainsFunc(group.Servers, isInOtherDomain) && slices.ContainsFunc(p.candidates, isInOtherDomain) {
+			singleDomainCount++
 		}
 	}
 	return groupCount, singleDomainCount

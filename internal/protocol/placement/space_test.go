@@ -83,8 +83,8 @@ func (m *spaceModel) settle(t *testing.T, knowsUsage bool) {
 	}
 }
 
-func (m *spaceModel) countCrowdedGroups() int {
-	groupCount, _ := placement.CountCrowdedGroups(m.PlacementMap)
+func (m *spaceModel) countDomainViolations() int {
+	groupCount, _ := placement.CountDomainViolations(m.PlacementMap)
 	return groupCount
 }
 
@@ -146,14 +146,14 @@ func TestDrainWaitsForSpaceInItsFailureDomain(t *testing.T) {
 	}
 	remainingCount := countLoads(m.PlacementMap)[0]
 	require.NotZero(t, remainingCount)
-	require.Zero(t, m.countCrowdedGroups())
+	require.Zero(t, m.countDomainViolations())
 
 	m.Servers[0].Down, m.Servers[0].Evicted = true, true // A repair prefers a third copy in any domain to none.
 	m.settle(t, true)
-	require.Equal(t, remainingCount, m.countCrowdedGroups())
+	require.Equal(t, remainingCount, m.countDomainViolations())
 	addServer(m.PlacementMap, 0)
 	m.settle(t, true)
-	require.Zero(t, m.countCrowdedGroups())
+	require.Zero(t, m.countDomainViolations())
 }
 
 func TestDrainKeepsWaitingDuringRestart(t *testing.T) {
@@ -161,7 +161,7 @@ func TestDrainKeepsWaitingDuringRestart(t *testing.T) {
 	remainingCount := countLoads(m.PlacementMap)[0]
 	m.Servers[0].Down = true
 	m.settle(t, true)
-	require.Zero(t, m.countCrowdedGroups())
+	require.Zero(t, m.countDomainViolations())
 	require.Equal(t, remainingCount, countLoads(m.PlacementMap)[0])
 
 	m.Servers[1].Down = true // A group with one running server does not wait.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -77,5 +78,20 @@ func TestServerInCrashLoopIsEvicted(t *testing.T) {
 		require.Zero(c, findNode(c.getStatus(), "s0").GroupCount)
 		w.requireConvergence()
 		require.NotZero(c, findNode(c.getStatus(), "s0").GroupCount)
+	})
+}
+
+func TestCapacityIsLimitedBySmallestServer(t *testing.T) {
+	const smallCapacityBytes = 24 << 20
+	runCluster(t, 3, func(c *testCluster) { c.storageConfig.CapacityBytes = smallCapacityBytes }, func(c *testCluster) {
+		c.storageConfig.CapacityBytes = 1 << 30
+		for _, name := range []string{"s3", "s4", "s5"} {
+			c.startServer(name, vfs.NewCrashableMem())
+		}
+		c.waitForStatus(func(status *wire.ClusterStatus) bool {
+			return status.Healthy && findNode(status, "s0").GroupCount == testGroupCount/2
+		})
+		usage := mustCall(c, format.ClusterGroup, wire.GetCapacity, &wire.Empty{})
+		require.InEpsilon(c, 6*findNode(c.getStatus(), "s0").Usage.GetAvailableBytes(), usage.CapacityBytes-usage.DiskBytes, 0.05)
 	})
 }

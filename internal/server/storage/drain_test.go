@@ -113,3 +113,14 @@ func TestAllCopiesInOneDomainAreAProblem(t *testing.T) {
 		require.Contains(c, strings.Join(c.getStatus().Problems, "\n"), "all copies in one failure domain")
 	})
 }
+
+func TestEvictionOfThirdDomainCausesWarning(t *testing.T) {
+	runInDomains(t, "aabbc", func(c *testCluster) {
+		require.NotContains(c, strings.Join(c.getStatus().Warnings, "\n"), "failure domain")
+		c.crashServer("s4")
+		c.drainServer("s4", false) // This evicts a server that is down.
+		time.Sleep(20 * time.Second)
+		require.Zero(c, c.countGroups("s4"))
+		require.Contains(c, strings.Join(c.getStatus().Warnings, "\n"), "two copies in one failure domain")
+	})
+}

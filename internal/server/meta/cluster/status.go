@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -85,18 +86,24 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	return status, nil
 }
 
-// handleGetCapacity is the part of the status that members may see: the capacity of the servers that take
-// data, and as their disk use all that puts cannot take, which includes reserves and other programs' files.
+// handleGetCapacity is the part of the status that members may see. DiskBytes is all that puts cannot take on the servers
+// that take data, which includes reserves and other programs' files. CapacityBytes adds what puts can take until the first
+// of those servers is full. Stripes are hashed to groups, so a server fills in proportion to its number of groups.
 func (s *service) handleGetCapacity(ctx context.Context, peer rpc.Peer, request *wire.Empty) (*wire.StorageUsage, error) {
 	status, err := s.handleGetStatus(ctx, peer, request)
-	total := &wire.StorageUsage{}
+	var usedBytes, groupCount uint64
+	bytesPerGroup := uint64(math.MaxUint64)
 	for _, node := range status.GetNodes() {
-		if usage := node.Usage; usage != nil && !node.Draining {
-			total.CapacityBytes += usage.CapacityBytes
-			total.DiskBytes += usage.CapacityBytes - getAvailableBytes(usage)
+		if node.Usage.GetCapacityBytes() == 0 || node.Draining {
+			continue
+		}
+		availableBytes := getAvailableBytes(node.Usage)
+		usedBytes += node.Usage.CapacityBytes - availableBytes
+		if groupCount += uint64(node.GroupCount); node.GroupCount > 0 {
+			bytesPerGroup = min(bytesPerGroup, availableBytes/uint64(node.GroupCount))
 		}
 	}
-	return total, err
+	return &wire.StorageUsage{CapacityBytes: usedBytes + bytesPerGroup*groupCount, DiskBytes: usedBytes}, err
 }
 
 func getAvailableBytes(usage *wire.StorageUsage) uint64 {
@@ -224,12 +231,12 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 // summarizeDomains only warns of two copies in one failure domain, which every group of a cluster with two domains has.
 func summarizeDomains(status *wire.ClusterStatus, placementMap *wire.PlacementMap) {
 	const message = "%d placement groups have %s copies in one failure domain; add space in the other domains"
-	crowdedCount, singleDomainCount := placement.CountCrowdedGroups(placementMap)
+	violationCount, singleDomainCount := placement.CountDomainViolations(placementMap)
 	if singleDomainCount > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf(message, singleDomainCount, "all"))
 	}
-	if crowdedCount > singleDomainCount {
-		status.Warnings = append(status.Warnings, fmt.Sprintf(message, crowdedCount-singleDomainCount, "two"))
+	if violationCount > singleDomainCount {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(message, violationCount-singleDomainCount, "two"))
 	}
 }
 
