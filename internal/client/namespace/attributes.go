@@ -241,8 +241,9 @@ func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change Attri
 		if start == nil && isCurrent {
 			start = new(opened.getVersion())
 		}
+		previousMode := opened.attributes.Mode
 		change.applyTo(opened)
-		reply, err = t.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes)
+		reply, err = t.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes, opened.attributes.Mode == previousMode)
 		return err
 	})
 	if err != nil {

@@ -111,7 +111,7 @@ func (r rekeyer) resealVersioned(ctx context.Context, id format.FileID, purpose 
 	}
 	err := r.openVersioned(ctx, id, purpose, value, message)
 	if err == nil {
-		_, err = r.replaceVersioned(ctx, id, purpose, value, message)
+		_, err = r.replaceVersioned(ctx, id, purpose, value, message, true)
 	}
 	if err == nil {
 		r.progress.ValueCount.Add(1)

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -311,6 +312,70 @@ func (x *TombstoneDelivery) GetCommand() *DeleteFilesCommand {
 	return nil
 }
 
+// ModeAnnouncement precedes each change of a regular file's mode. It makes the shard of the contents refuse the commits
+// of writers that have checked only an earlier mode for set-ID bits. The change itself may never apply. It needs
+// feature level 3.
+type ModeAnnouncement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// The version of Inode.attributes that the change stores.
+	AttributeVersion uint64 `protobuf:"varint,3,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ModeAnnouncement) Reset() {
+	*x = ModeAnnouncement{}
+	mi := &file_cross_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModeAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModeAnnouncement) ProtoMessage() {}
+
+func (x *ModeAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_cross_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModeAnnouncement.ProtoReflect.Descriptor instead.
+func (*ModeAnnouncement) Descriptor() ([]byte, []int) {
+	return file_cross_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ModeAnnouncement) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ModeAnnouncement) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ModeAnnouncement) GetAttributeVersion() uint64 {
+	if x != nil {
+		return x.AttributeVersion
+	}
+	return 0
+}
+
 // FileStates names files of one shard. In a response, each view has its state, unless the file has none or lacks the
 // min_contents of the view's inode.
 type FileStates struct {
@@ -324,7 +389,7 @@ type FileStates struct {
 
 func (x *FileStates) Reset() {
 	*x = FileStates{}
-	mi := &file_cross_shard_proto_msgTypes[3]
+	mi := &file_cross_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +401,7 @@ func (x *FileStates) String() string {
 func (*FileStates) ProtoMessage() {}
 
 func (x *FileStates) ProtoReflect() protoreflect.Message {
-	mi := &file_cross_shard_proto_msgTypes[3]
+	mi := &file_cross_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +414,7 @@ func (x *FileStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileStates.ProtoReflect.Descriptor instead.
 func (*FileStates) Descriptor() ([]byte, []int) {
-	return file_cross_shard_proto_rawDescGZIP(), []int{3}
+	return file_cross_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileStates) GetVolume() uint64 {
@@ -407,7 +472,11 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\thistories\x18G \x03(\v2\x18.blindfs.ContentsHistoryR\thistories\"`\n" +
 	"\x11TombstoneDelivery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
-	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"j\n" +
+	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"k\n" +
+	"\x10ModeAnnouncement\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
+	"\x11attribute_version\x18\x03 \x01(\x04R\x10attributeVersion\"j\n" +
 	"\n" +
 	"FileStates\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
@@ -426,22 +495,23 @@ func file_cross_shard_proto_rawDescGZIP() []byte {
 	return file_cross_shard_proto_rawDescData
 }
 
-var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cross_shard_proto_goTypes = []any{
 	(*ShardQuery)(nil),         // 0: blindfs.ShardQuery
 	(*ShardFacts)(nil),         // 1: blindfs.ShardFacts
 	(*TombstoneDelivery)(nil),  // 2: blindfs.TombstoneDelivery
-	(*FileStates)(nil),         // 3: blindfs.FileStates
-	(*ContentsVersion)(nil),    // 4: blindfs.ContentsVersion
-	(*ContentsHistory)(nil),    // 5: blindfs.ContentsHistory
-	(*DeleteFilesCommand)(nil), // 6: blindfs.DeleteFilesCommand
-	(*InodeView)(nil),          // 7: blindfs.InodeView
+	(*ModeAnnouncement)(nil),   // 3: blindfs.ModeAnnouncement
+	(*FileStates)(nil),         // 4: blindfs.FileStates
+	(*ContentsVersion)(nil),    // 5: blindfs.ContentsVersion
+	(*ContentsHistory)(nil),    // 6: blindfs.ContentsHistory
+	(*DeleteFilesCommand)(nil), // 7: blindfs.DeleteFilesCommand
+	(*InodeView)(nil),          // 8: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	4, // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
-	5, // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
-	6, // 2: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
-	7, // 3: blindfs.FileStates.views:type_name -> blindfs.InodeView
+	5, // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
+	6, // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
+	7, // 2: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
+	8, // 3: blindfs.FileStates.views:type_name -> blindfs.InodeView
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -463,7 +533,7 @@ func file_cross_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cross_shard_proto_rawDesc), len(file_cross_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -904,8 +905,11 @@ type CommitRequest struct {
 	// If not 0, the generation that must be the last one to have changed the plaintext.
 	ExpectedGeneration uint64 `protobuf:"varint,21,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	// If set, the commit conflicts unless the file has this count. It needs feature level 2.
-	ExpectedFreezes *FreezeCount   `protobuf:"bytes,25,opt,name=expected_freezes,json=expectedFreezes,proto3" json:"expected_freezes,omitempty"`
-	OwnLeases       *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
+	ExpectedFreezes *FreezeCount `protobuf:"bytes,25,opt,name=expected_freezes,json=expectedFreezes,proto3" json:"expected_freezes,omitempty"`
+	// If not 0, the version of Inode.attributes in which the writer has found no set-ID bit. The commit conflicts if
+	// FileRecord.mode_version is higher. It needs feature level 3.
+	AttributeVersion uint64         `protobuf:"varint,26,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
+	OwnLeases        *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
 	// Set only by the shard's leader, from feature level 2 on. The commit fails if the shard already references one
 	// of its blocks under the same write ID.
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
@@ -1066,6 +1070,13 @@ func (x *CommitRequest) GetExpectedFreezes() *FreezeCount {
 		return x.ExpectedFreezes
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetAttributeVersion() uint64 {
+	if x != nil {
+		return x.AttributeVersion
+	}
+	return 0
 }
 
 func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
@@ -1285,6 +1296,8 @@ type CommitResponse struct {
 	Next *Grant `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	// Set for a CONFLICT with expected_freezes. The file was not frozen.
 	ActualFreezes *FreezeCount `protobuf:"bytes,25,opt,name=actual_freezes,json=actualFreezes,proto3" json:"actual_freezes,omitempty"`
+	// FileRecord.mode_version, for a CONFLICT with attribute_version.
+	ModeVersion   uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1381,13 @@ func (x *CommitResponse) GetActualFreezes() *FreezeCount {
 	return nil
 }
 
+func (x *CommitResponse) GetModeVersion() uint64 {
+	if x != nil {
+		return x.ModeVersion
+	}
+	return 0
+}
+
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
 // The reply comes when the operation has applied, its client is granted the lease, or it must be sealed again.
 type SubmitRequest struct {
@@ -1388,6 +1408,8 @@ type SubmitRequest struct {
 	MayYield bool `protobuf:"varint,9,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	// The combiner's commit of the operation must have CommitRequest.expected_freezes with a count of 0.
 	ExpectsNoFreeze bool `protobuf:"varint,10,opt,name=expects_no_freeze,json=expectsNoFreeze,proto3" json:"expects_no_freeze,omitempty"`
+	// CommitRequest.attribute_version for the combiner's commit of the operation. It needs feature level 3.
+	AttributeVersion uint64 `protobuf:"varint,26,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
 	// The client needs the storage servers for a commit, honours SubmitResponse.probe_block, and has not probed them yet.
 	CanProbeStorage bool `protobuf:"varint,11,opt,name=can_probe_storage,json=canProbeStorage,proto3" json:"can_probe_storage,omitempty"`
 	// The client's LeaseHolder.id. If it is not 0 and the queue is empty, the leader first recalls the read leases of the other
@@ -1488,6 +1510,13 @@ func (x *SubmitRequest) GetExpectsNoFreeze() bool {
 		return x.ExpectsNoFreeze
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetAttributeVersion() uint64 {
+	if x != nil {
+		return x.AttributeVersion
+	}
+	return 0
 }
 
 func (x *SubmitRequest) GetCanProbeStorage() bool {
@@ -1691,7 +1720,9 @@ type Grant struct {
 	// The state, and the map entries of the first and last block of each operation's range.
 	Current *LookupResponse `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
 	// In the grant of a client's own operation: the file's freezes, if it has had any and all have ended.
-	EndedFreezes  *FreezeCount `protobuf:"bytes,25,opt,name=ended_freezes,json=endedFreezes,proto3" json:"ended_freezes,omitempty"`
+	EndedFreezes *FreezeCount `protobuf:"bytes,25,opt,name=ended_freezes,json=endedFreezes,proto3" json:"ended_freezes,omitempty"`
+	// In the grant of a client's own operation: FileRecord.mode_version.
+	ModeVersion   uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1783,13 @@ func (x *Grant) GetEndedFreezes() *FreezeCount {
 		return x.EndedFreezes
 	}
 	return nil
+}
+
+func (x *Grant) GetModeVersion() uint64 {
+	if x != nil {
+		return x.ModeVersion
+	}
+	return 0
 }
 
 // AwaitBatchRequest is sent by a combiner that has no batch.
@@ -2099,7 +2137,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x93\a\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc0\a\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2119,7 +2157,8 @@ const file_file_proto_rawDesc = "" +
 	"useReserve\x12'\n" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
 	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x12?\n" +
-	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x125\n" +
+	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x12+\n" +
+	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
 	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12/\n" +
@@ -2137,7 +2176,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xd4\x03\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xf7\x03\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
@@ -2146,7 +2185,8 @@ const file_file_proto_rawDesc = "" +
 	"\x10fragmented_pages\x18\x06 \x03(\v2\x13.blindfs.BlockRangeR\x0ffragmentedPages\x12\"\n" +
 	"\x04next\x18\n" +
 	" \x01(\v2\x0e.blindfs.GrantR\x04next\x12;\n" +
-	"\x0eactual_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\ractualFreezes\"m\n" +
+	"\x0eactual_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\ractualFreezes\x12!\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -2154,7 +2194,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xac\x03\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xd9\x03\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -2165,7 +2205,8 @@ const file_file_proto_rawDesc = "" +
 	"\fcandidate_id\x18\b \x01(\x06R\vcandidateId\x12\x1b\n" +
 	"\tmay_yield\x18\t \x01(\bR\bmayYield\x12*\n" +
 	"\x11expects_no_freeze\x18\n" +
-	" \x01(\bR\x0fexpectsNoFreeze\x12*\n" +
+	" \x01(\bR\x0fexpectsNoFreeze\x12+\n" +
+	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x12*\n" +
 	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorage\x12&\n" +
 	"\x0flease_holder_id\x18\f \x01(\x06R\rleaseHolderIdJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
@@ -2186,12 +2227,13 @@ const file_file_proto_rawDesc = "" +
 	"\vprobe_block\x18\x06 \x01(\v2\x13.blindfs.BlockRangeR\n" +
 	"probeBlock\x12.\n" +
 	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\x125\n" +
-	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\"\xbb\x01\n" +
+	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\"\xde\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
 	"\acurrent\x18\x03 \x01(\v2\x17.blindfs.LookupResponseR\acurrent\x129\n" +
-	"\rended_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\fendedFreezes\"\x7f\n" +
+	"\rended_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\fendedFreezes\x12!\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\"\x7f\n" +
 	"\x11AwaitBatchRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1f\n" +

@@ -7,9 +7,10 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -709,6 +710,13 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.AttributeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ExpectedFreezes != nil {
 		size, err := m.ExpectedFreezes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1066,6 +1074,13 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ModeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ActualFreezes != nil {
 		size, err := m.ActualFreezes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1164,6 +1179,13 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AttributeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.LeaseHolderId != 0 {
 		i -= 8
@@ -1444,6 +1466,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ModeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.EndedFreezes != nil {
 		size, err := m.EndedFreezes.MarshalToSizedBufferVT(dAtA[:i])
@@ -2064,6 +2093,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 		l = m.ExpectedFreezes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AttributeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttributeVersion))
+	}
 	if m.OwnLeases != nil {
 		l = m.OwnLeases.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2167,6 +2199,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 		l = m.ActualFreezes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ModeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2212,6 +2247,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	}
 	if m.LeaseHolderId != 0 {
 		n += 9
+	}
+	if m.AttributeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttributeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2301,6 +2339,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.EndedFreezes != nil {
 		l = m.EndedFreezes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ModeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4419,6 +4460,25 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeVersion", wireType)
+			}
+			m.AttributeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttributeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnLeases", wireType)
@@ -5096,6 +5156,25 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeVersion", wireType)
+			}
+			m.ModeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5378,6 +5457,25 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaseHolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeVersion", wireType)
+			}
+			m.AttributeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttributeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5951,6 +6049,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeVersion", wireType)
+			}
+			m.ModeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2246,7 +2247,9 @@ type ChangeNamespaceRequest_SetAttributes struct {
 	File  []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Value *VersionedValue        `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// Replaces the extended attributes instead of Inode.attributes.
-	Extended      bool `protobuf:"varint,3,opt,name=extended,proto3" json:"extended,omitempty"`
+	Extended bool `protobuf:"varint,3,opt,name=extended,proto3" json:"extended,omitempty"`
+	// value has the mode of its predecessor, so the change needs no ModeAnnouncement. It needs feature level 3.
+	KeepsMode     bool `protobuf:"varint,4,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2301,13 @@ func (x *ChangeNamespaceRequest_SetAttributes) GetValue() *VersionedValue {
 func (x *ChangeNamespaceRequest_SetAttributes) GetExtended() bool {
 	if x != nil {
 		return x.Extended
+	}
+	return false
+}
+
+func (x *ChangeNamespaceRequest_SetAttributes) GetKeepsMode() bool {
+	if x != nil {
+		return x.KeepsMode
 	}
 	return false
 }
@@ -2580,7 +2590,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x83\r\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xa3\r\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2626,11 +2636,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"ResealName\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x1an\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x1a\x8d\x01\n" +
 	"\rSetAttributes\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
-	"\bextended\x18\x03 \x01(\bR\bextendedB\b\n" +
+	"\bextended\x18\x03 \x01(\bR\bextended\x12\x1d\n" +
+	"\n" +
+	"keeps_mode\x18\x04 \x01(\bR\tkeepsModeB\b\n" +
 	"\x06change\"H\n" +
 	"\x12RequiredGeneration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -49,7 +50,9 @@ type FileRecord struct {
 	// The number of blocks that RestoreWindowRequest.count_blocks has counted.
 	RestoredBlockCount uint64 `protobuf:"varint,72,opt,name=restored_block_count,json=restoredBlockCount,proto3" json:"restored_block_count,omitempty"`
 	// A repair has found that the contents lack Inode.min_contents. They can then only be deleted.
-	Incomplete    bool `protobuf:"varint,73,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,73,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The highest ModeAnnouncement.attribute_version.
+	ModeVersion   uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +176,13 @@ func (x *FileRecord) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *FileRecord) GetModeVersion() uint64 {
+	if x != nil {
+		return x.ModeVersion
+	}
+	return 0
 }
 
 // GenerationRange includes both ends.
@@ -788,7 +798,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xaf\x04\n" +
+	"file.proto\"\xd2\x04\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -806,7 +816,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x14restored_block_count\x18H \x01(\x04R\x12restoredBlockCount\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18I \x01(\bR\n" +
-	"incomplete\";\n" +
+	"incomplete\x12!\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\";\n" +
 	"\x0fGenerationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +

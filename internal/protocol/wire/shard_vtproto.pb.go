@@ -6,9 +6,10 @@ package wire
 
 import (
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -94,6 +95,13 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.ModeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.FreezeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreezeCount))
@@ -732,6 +740,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.FreezeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreezeCount))
 	}
+	if m.ModeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
+	}
 	if m.FirstIndexedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstIndexedGeneration))
 	}
@@ -1174,6 +1185,25 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FreezeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeVersion", wireType)
+			}
+			m.ModeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModeVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,8 +27,8 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 		// The client has seen the level before this server's replica has, and sends the request again.
 		err = errcode.New(errcode.Unavailable, "expected_freezes and required_generation need feature level %d", format.FeatureLevel2)
 	}
-	if err == nil && request.AllowOwnChanges && !s.features.HasLevel(format.FeatureLevel3) {
-		err = errcode.New(errcode.Unavailable, "allow_own_changes needs feature level %d", format.FeatureLevel3)
+	if err == nil && (request.AllowOwnChanges || request.AttributeVersion != 0) && !s.features.HasLevel(format.FeatureLevel3) {
+		err = errcode.New(errcode.Unavailable, "allow_own_changes and attribute_version need feature level %d", format.FeatureLevel3)
 	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()

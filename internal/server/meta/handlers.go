@@ -34,6 +34,7 @@ func (s *Server) registerHandlers() {
 	wire.QueryShard.Handle(s.rpcServer, s.handleQueryShard)
 	wire.FindSessionRecords.Handle(s.rpcServer, s.handleFindSessionRecords)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
+	wire.AnnounceMode.Handle(s.rpcServer, s.handleAnnounceMode)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.RaiseQuotaShare.Handle(s.rpcServer, s.handleRaiseQuotaShare)
 	wire.FenceQuotaShare.Handle(s.rpcServer, s.handleFenceQuotaShare)
@@ -63,6 +64,18 @@ func (s *Server) handleUnpin(ctx context.Context, _ rpc.Peer, request *wire.Unpi
 		return nil, err
 	}
 	_, err = proposeCommand[wire.Empty](ctx, target, kindUnpin, request)
+	return &wire.Empty{}, err
+}
+
+func (s *Server) handleAnnounceMode(ctx context.Context, caller rpc.Peer, request *wire.ModeAnnouncement) (*wire.Empty, error) {
+	if err := s.router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	_, err = proposeCommand[wire.Empty](ctx, target, kindAnnounceMode, request)
 	return &wire.Empty{}, err
 }
 

@@ -39,6 +39,7 @@ const (
 	kindFenceQuotaShare   commandKind = 0x33 // wire.QuotaFence
 	kindAcquireReadLeases commandKind = 0x34 // wire.AcquireReadLeasesRequest
 	kindRevokeReadLeases  commandKind = 0x35 // wire.RevokeReadLeasesCommand
+	kindAnnounceMode      commandKind = 0x36 // wire.ModeAnnouncement
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
 
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
@@ -114,6 +115,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 	case kindEnableStripeRecords:
 		batch.EnableStripeRecords()
 		return nil
+	case kindAnnounceMode:
+		return applyMessage(payload, batch.AnnounceMode)
 	case kindRepair:
 		return applyMessage(payload, batch.Repair)
 	case kindPin:

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
@@ -17,6 +18,11 @@ func (s *Server) handleSubmit(ctx context.Context, caller rpc.Peer, request *wir
 	}
 	if err := target.group.AwaitLeader(ctx); err != nil {
 		return nil, err
+	}
+	if request.AttributeVersion != 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.awaitShare(ctx, target, request); err != nil {
 		return nil, err
@@ -38,7 +44,7 @@ func (s *Server) handleSubmit(ctx context.Context, caller rpc.Peer, request *wir
 		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
 		defer cancel()
 		current := s.addBlocks(ctx, lookup, grant.Current, true)
-		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current, EndedFreezes: grant.EndedFreezes}}, nil
+		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current, EndedFreezes: grant.EndedFreezes, ModeVersion: grant.ModeVersion}}, nil
 	}
 	return response, err
 }

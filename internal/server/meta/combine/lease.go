@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type lease struct {
 	combinerID uint64
 	// expectsNoFreeze is set if an entry of batch has that condition.
 	expectsNoFreeze bool
+	// attributeVersion is the lowest of the entries of batch that have one, or 0.
+	attributeVersion uint64
 	// isCommitting is set once the commit is proposed. The proposal's end then ends the lease.
 	isCommitting bool
 	// isWaitingForShare is set once its commit has failed with a ShareUnavailableError.
@@ -63,6 +66,9 @@ func (l *lease) allowsCommit(request *wire.CommitRequest) bool {
 func (l *lease) addConditions(request *wire.CommitRequest) {
 	if l.expectsNoFreeze {
 		request.ExpectedFreezes = &wire.FreezeCount{}
+	}
+	if l.attributeVersion != 0 {
+		request.AttributeVersion = l.attributeVersion
 	}
 }
 
@@ -105,6 +111,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 			granted.combinerID = first.request.CandidateId
 		}
 		granted.grant.EndedFreezes = q.coordinator.shard.FindEndedFreezes(reader, q.key)
+		granted.grant.ModeVersion = q.coordinator.shard.GetModeVersion(reader, q.key)
 		first.sendResponse(&wire.SubmitResponse{Grant: granted.grant}, nil)
 		return nil
 	}
@@ -112,6 +119,9 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	for _, e := range batch {
 		granted.grant.Batch = append(granted.grant.Batch, e.request.Queued)
 		granted.expectsNoFreeze = granted.expectsNoFreeze || e.request.ExpectsNoFreeze
+		if version := e.request.AttributeVersion; version != 0 {
+			granted.attributeVersion = min(version, cmp.Or(granted.attributeVersion, version))
+		}
 	}
 	q.combiner.notifyWaiters()
 	return nil

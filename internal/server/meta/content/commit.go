@@ -49,6 +49,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if expected := request.ExpectedFreezes; expected != nil && expected.Count != e.record.FreezeCount {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, ActualFreezes: &wire.FreezeCount{Count: e.record.FreezeCount}}, nil
 	}
+	if request.AttributeVersion != 0 && request.AttributeVersion < e.record.ModeVersion {
+		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, ModeVersion: e.record.ModeVersion}, nil
+	}
 	if e.hasConflict(request) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT}, nil
 	}

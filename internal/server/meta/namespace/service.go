@@ -101,6 +101,9 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	for _, key := range reservationKeys {
 		s.reservations.AwaitRelease(ctx, key, request.Operation.GetSession())
 	}
+	if err := s.announceMode(ctx, request); err != nil {
+		return nil, err
+	}
 	namedContents, err := s.readNamedContents(ctx, request)
 	if err != nil {
 		return nil, err
