@@ -6,9 +6,11 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
-// usageReport is the total of the regular files at or below a path.
+// usageReport is the JSON form of a vfs.Usage.
 type usageReport struct {
 	Path           string `json:"path"`
 	RawPath        []byte `json:"path_base64,omitempty"` // set if Path is not valid UTF-8
@@ -37,9 +39,9 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 			formatName := newNameFormatter(output)
 			var reports []usageReport
 			var printErr error
-			printReport := func(report usageReport) {
+			printReport := func(report vfs.Usage) {
 				if asJSON {
-					reports = append(reports, report)
+					reports = append(reports, usageReport{report.Path, getRawName(report.Path), report.Size, report.AllocatedBytes, report.FileCount})
 				} else if printErr == nil {
 					_, printErr = fmt.Fprintf(output, "%10s  %10s  %s\n", formatSize(report.AllocatedBytes), formatSize(report.Size), formatName(report.Path))
 				}
@@ -47,9 +49,9 @@ space counts one copy of each 4 KiB block, without holes. Hard links count once 
 			err := app.withLocations(func(command *cobra.Command, target location) error {
 				reportSubdirectory := printReport
 				if isSummary {
-					reportSubdirectory = func(usageReport) {}
+					reportSubdirectory = func(vfs.Usage) {}
 				}
-				total, err := measureUsage(command.Context(), target.volume, target.path, reportSubdirectory)
+				total, err := target.volume.MeasureUsage(command.Context(), target.path, reportSubdirectory)
 				if err == nil {
 					printReport(total)
 				}

@@ -1,4 +1,4 @@
-package main
+package vfs
 
 import (
 	"context"
@@ -7,14 +7,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/frontend/transfer"
+	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// listingConcurrency is the number of directories that du lists at once.
+// listingConcurrency is the number of directories that MeasureUsage lists at once.
 const listingConcurrency = 64
+
+// Usage is the total of the regular files at or below Path. A file with several links counts once.
+type Usage struct {
+	Path string
+	// AllocatedBytes counts one copy of each block, without holes.
+	Size, AllocatedBytes, FileCount uint64
+}
 
 // usageNode is a directory, or a file with several links. Its other fields are set once listed is closed.
 type usageNode struct {
@@ -23,7 +29,7 @@ type usageNode struct {
 	// linkedID is set for a file with several links, which counts under the first of its names.
 	linkedID *format.FileID
 	// usage leaves out children.
-	usage    usageReport
+	usage    Usage
 	children []*usageNode
 	err      error
 	// volumeErr is set if err comes from the deletion of the whole snapshot or volume.
@@ -32,38 +38,38 @@ type usageNode struct {
 
 // usageWalk lists directories in any order, and adds them up in the order of their names.
 type usageWalk struct {
-	volume             *vfs.Volume
+	volume             *Volume
 	listings           errgroup.Group
 	countedLinks       map[format.FileID]bool
-	reportSubdirectory func(usageReport)
+	reportSubdirectory func(Usage)
 }
 
-// measureUsage returns the total of path. reportSubdirectory receives each directory below it, after its own subdirectories.
-func measureUsage(ctx context.Context, volume *vfs.Volume, path string, reportSubdirectory func(usageReport)) (usageReport, error) {
-	info, err := volume.Lstat(ctx, path)
+// MeasureUsage returns the total of path. reportSubdirectory receives each directory below it, after its own subdirectories.
+func (v *Volume) MeasureUsage(ctx context.Context, path string, reportSubdirectory func(Usage)) (Usage, error) {
+	info, err := v.Lstat(ctx, path)
 	if err != nil {
-		return usageReport{}, err
+		return Usage{}, err
 	}
-	w := usageWalk{volume: volume, countedLinks: map[format.FileID]bool{}, reportSubdirectory: reportSubdirectory}
+	w := usageWalk{volume: v, countedLinks: map[format.FileID]bool{}, reportSubdirectory: reportSubdirectory}
 	w.listings.SetLimit(listingConcurrency)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return w.sumNode(w.startNode(ctx, path, info))
 }
 
-func (r *usageReport) addUsage(other usageReport) {
+func (r *Usage) addUsage(other Usage) {
 	r.Size, r.AllocatedBytes, r.FileCount = r.Size+other.Size, r.AllocatedBytes+other.AllocatedBytes, r.FileCount+other.FileCount
 }
 
-func getFileUsage(info fs.FileInfo) (usage usageReport, linkedID *format.FileID) {
+func getFileUsage(info fs.FileInfo) (usage Usage, linkedID *format.FileID) {
 	if !info.Mode().IsRegular() {
-		return usageReport{}, nil
+		return Usage{}, nil
 	}
-	attributes := info.Sys().(*vfs.Attributes)
+	attributes := info.Sys().(*Attributes)
 	if attributes.LinkCount > 1 {
 		linkedID = new(format.FileID(attributes.ID))
 	}
-	return usageReport{Size: uint64(info.Size()), AllocatedBytes: attributes.StoredBlockCount * format.BlockSize, FileCount: 1}, linkedID
+	return Usage{Size: uint64(info.Size()), AllocatedBytes: attributes.StoredBlockCount * format.BlockSize, FileCount: 1}, linkedID
 }
 
 // startNode lists a directory in the background, or itself if listingConcurrency listings are running.
@@ -91,25 +97,25 @@ func (w *usageWalk) listNode(ctx context.Context, node *usageNode, directory fs.
 	for _, entry := range entries {
 		info, _ := entry.Info() // A listing includes it.
 		if usage, linkedID := getFileUsage(info); info.IsDir() || linkedID != nil {
-			node.children = append(node.children, w.startNode(ctx, transfer.JoinPath(node.path, entry.Name()), info))
+			node.children = append(node.children, w.startNode(ctx, treecopy.JoinName(node.path, entry.Name()), info))
 		} else {
 			node.usage.addUsage(usage)
 		}
 	}
 }
 
-func (w *usageWalk) sumNode(node *usageNode) (usageReport, error) {
+func (w *usageWalk) sumNode(node *usageNode) (Usage, error) {
 	if <-node.listed; node.err != nil {
-		return usageReport{}, node.err
+		return Usage{}, node.err
 	}
 	if id := node.linkedID; id != nil {
 		if w.countedLinks[*id] {
-			return usageReport{}, nil
+			return Usage{}, nil
 		}
 		w.countedLinks[*id] = true
 	}
 	total := node.usage
-	total.Path, total.RawPath = node.path, getRawName(node.path)
+	total.Path = node.path
 	for _, child := range node.children {
 		usage, err := w.sumNode(child)
 		if child.volumeErr == nil && (errors.Is(child.err, fs.ErrNotExist) || errors.Is(child.err, errcode.FileDeleted)) {
