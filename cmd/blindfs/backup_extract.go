@@ -40,7 +40,7 @@ If it is interrupted, run it again.`,
 				return err
 			}
 			defer archive.Close()
-			return archive.Extract(limitToConfirmed(command, wasAsked), arguments[1], volume, targetPath)
+			return archive.Extract(command.Context(), arguments[1], volume, targetPath, isReplacementConfirmed(command, wasAsked))
 		}),
 	}
 	addConfirmationFlag(command)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -62,16 +61,16 @@ func restoreAfterConfirmation(command *cobra.Command, source, target location) e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return target.volume.Restore(limitToConfirmed(command, info != nil), source.volume, source.path, target.path)
+	restore := target.volume.RestoreNoReplace // The target may have appeared since the check.
+	if isReplacementConfirmed(command, info != nil) {
+		restore = target.volume.Restore
+	}
+	return restore(command.Context(), source.volume, source.path, target.path)
 }
 
-// limitToConfirmed returns the context of a restore. Unless the user has confirmed, it replaces no target that has
-// appeared since the check.
-func limitToConfirmed(command *cobra.Command, wasAsked bool) context.Context {
-	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed || wasAsked {
-		return command.Context()
-	}
-	return treecopy.ForbidReplacement(command.Context())
+func isReplacementConfirmed(command *cobra.Command, wasAsked bool) bool {
+	isConfirmed, _ := command.Flags().GetBool("yes")
+	return isConfirmed || wasAsked
 }
 
 func newSnapshotDiffCommand(app *application) *cobra.Command {

@@ -15,8 +15,9 @@ import (
 )
 
 // Extract decrypts the file or tree at sourcePath, and copies it to targetPath in volume, whose parent must exist.
-// It follows no symbolic link in either path. A second call continues an interrupted one.
-func (a *Archive) Extract(ctx context.Context, sourcePath string, volume *client.Volume, targetPath string) error {
+// It follows no symbolic link in either path. A second call continues an interrupted one. Without mayReplace, it
+// fails with Exists if targetPath exists.
+func (a *Archive) Extract(ctx context.Context, sourcePath string, volume *client.Volume, targetPath string, mayReplace bool) error {
 	source, err := a.resolveSource(ctx, sourcePath)
 	if err != nil {
 		return err
@@ -25,6 +26,7 @@ func (a *Archive) Extract(ctx context.Context, sourcePath string, volume *client
 	if err != nil {
 		return err
 	}
+	target.NoReplace = !mayReplace
 	return treecopy.Restore(ctx, volume, source, target, targetPath)
 }
 

@@ -24,7 +24,7 @@ func (f *fixture) extractPath(stream []byte, sourcePath string, volume *client.V
 		return err
 	}
 	defer archive.Close()
-	return archive.Extract(f.ctx, sourcePath, volume, targetPath)
+	return archive.Extract(f.ctx, sourcePath, volume, targetPath, true)
 }
 
 // requireCopy compares expected with the tree at targetPath, apart from IDs, generations and change times.

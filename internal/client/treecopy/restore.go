@@ -31,6 +31,8 @@ type Target struct {
 	Name   string
 	Exists bool
 	Info   namespace.Info
+	// NoReplace makes Restore fail with Exists if the entry exists.
+	NoReplace bool
 	// ancestry leads from the root of the restore to Parent.
 	ancestry namespace.Ancestry
 }
@@ -43,17 +45,10 @@ func (t Target) listEntries(id format.FileID) namespace.Ancestry {
 	return t.ancestry.AppendEntry(t.Parent, t.Name, id)
 }
 
-type noReplacementKey struct{}
-
-// ForbidReplacement returns a context in which Restore fails with Exists if its target exists.
-func ForbidReplacement(ctx context.Context) context.Context {
-	return context.WithValue(ctx, noReplacementKey{}, true)
-}
-
 // Restore copies source and all below it to target in volume, as blindfs.Volume.Restore describes. path names
 // target in errors.
 func Restore(ctx context.Context, volume *client.Volume, source *Node, target Target, path string) error {
-	if target.Exists && ctx.Value(noReplacementKey{}) != nil {
+	if target.Exists && target.NoReplace {
 		return &fs.PathError{Op: "restore", Path: path, Err: errcode.New(errcode.Exists, "the target exists now, and its replacement was not confirmed")}
 	}
 	ctx = namespace.AllowReservedName(ctx)

@@ -14,11 +14,20 @@ import (
 // Restore copies the file or tree at sourcePath in snapshot to targetPath in v, with holes, modes, owners, times, extended
 // attributes and the hard links within the tree.
 func (v *Volume) Restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
+	return v.restore(ctx, snapshot, sourcePath, targetPath, false)
+}
+
+// RestoreNoReplace is Restore, but fails with Exists if targetPath exists.
+func (v *Volume) RestoreNoReplace(ctx context.Context, snapshot *Volume, sourcePath, targetPath string) error {
+	return v.restore(ctx, snapshot, sourcePath, targetPath, true)
+}
+
+func (v *Volume) restore(ctx context.Context, snapshot *Volume, sourcePath, targetPath string, noReplace bool) error {
 	source, target, err := v.prepareRestore(ctx, snapshot, sourcePath, targetPath)
 	if err != nil {
 		return err
 	}
-	entry := treecopy.Target{Parent: target.parent, Name: target.name, Exists: target.exists, Info: target.info}
+	entry := treecopy.Target{Parent: target.parent, Name: target.name, Exists: target.exists, Info: target.info, NoReplace: noReplace}
 	err = treecopy.Restore(ctx, v.tree, snapshot.newNode(source), entry, targetPath)
 	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath {
 		err = failure.Err

@@ -52,7 +52,7 @@ func TestConfirmedMemberExtractsBackupOfPrivateEpoch(t *testing.T) {
 		archive, err := backup.OpenArchive(s.Context(), member, bytes.NewReader(stream.Bytes()))
 		require.NoError(s, err)
 		defer archive.Close()
-		require.NoError(s, archive.Extract(s.Context(), "file", volume, "extracted"))
+		require.NoError(s, archive.Extract(s.Context(), "file", volume, "extracted", true))
 		s.files["extracted"] = s.files["file"]
 		s.requireFiles(volume, s.files)
 	})
