@@ -25,5 +25,8 @@ A developer who had not written `deferred_disclosure.go` read it against the lim
 `k + 1` or `k + 2` blocks. A prefix has 2 fewer than the last counted draft, so it is a function of what servers have seen, and it never includes the edge block. Whether
 to defer depends only on that count, the number of attempts and the lease. An append thus makes up to 38 attempts, of which 6 reveal a bit.
 
-The review left one lead, known13-edge, which `TestAppendWithoutEdgeBlockDoesNotRevealAlignment` shows as a known bug. `draft.mergeBlock` ignores an unreadable edge block if the write covers all of its bytes. So an
-append succeeds without that block only if the length is a multiple of 4,096, which servers that withhold the block could observe.
+## known13-edge (fixed)
+
+`draft.mergeBlock` ignored an unreadable edge block if the write covered all of its bytes. So an append succeeded without that block only if the length was a multiple of 4,096,
+which servers that withhold the block could observe. A write now always requires it. So a write can no longer replace a lost edge block; a truncate to a block boundary, `put` and `backup extract` can.
+`TestAppendWithoutEdgeBlockDoesNotRevealAlignment` failed before.

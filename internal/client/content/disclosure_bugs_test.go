@@ -107,6 +107,6 @@ func TestAppendWithoutEdgeBlockDoesNotRevealAlignment(t *testing.T) {
 		_, alignedErr := writer.Append(t.Context(), aligned, []byte("record"))
 		_, unalignedErr := writer.Append(t.Context(), unaligned, []byte("record"))
 		require.Error(t, unalignedErr)
-		knownbug.ExpectFailure(t, "known13-edge", func(t require.TestingT) { require.Error(t, alignedErr) })
+		require.Error(t, alignedErr)
 	})
 }

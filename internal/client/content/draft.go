@@ -91,8 +91,9 @@ func (d *draft) write(m mutation) error {
 // mergeBlock returns a copy of a block with the overlapping part of a write applied.
 func (d *draft) mergeBlock(index uint64, data []byte, offset int64) ([]byte, error) {
 	merged, start := newPlaintext(), getBlockOffset(index)
-	// Bytes past the length are zeros, so covering the bytes before it replaces the block whole.
-	if offset > start || offset+int64(len(data)) < min(start+format.BlockSize, d.length) {
+	// The edge block is required even if data covers all of its bytes. Otherwise servers that withhold it would learn
+	// from the outcome where the file ends in it.
+	if index == getBlockIndex(d.length) || offset > start || offset+int64(len(data)) < min(start+format.BlockSize, d.length) {
 		old, err := d.getBlock(index)
 		if err != nil {
 			return nil, err
