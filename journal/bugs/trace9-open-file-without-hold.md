@@ -1,4 +1,4 @@
-# trace9: a newly opened file can be reclaimed within its session (open)
+# trace9: a newly opened file can be reclaimed within its session
 
 **Found by** a model testing the core, by reading. In the simulator, a client is cut off for 12 s after an open, while another removes the file.
 It then gets "file was deleted", although a file that it opened 2 s earlier survives. It was not run on real processes.
@@ -19,4 +19,12 @@ These are the durations of `Open` in the simulator, with a round trip of 30 ms:
 **Why it was dropped.** Reads that work on full disks began to fail, and any shorter timeout also expires on a slow link, where it restores the bug.
 By reasoning, readers would also use up the reserve that removals need. A longer grace period delays all reclamation, and only narrows the bug.
 
-**Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, an expected failure.
+**Fix.** The grace period is 40 s instead of 10 s while a session may be silent (`meta/namespace/grace_period.go`): for 8 s after the replicated silences listed one, the cluster group
+changed its term, or its local replica lacked a leader. That covers a session and one failover. A constant period of 30 s was rejected without a run: it would delay every erasure, and
+exceed the bounds that the tests of flapping leaders put on one.
+
+**Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 30 s later. A new leader that finds unlinked files then refuses takeovers for as long.
+
+**Limit.** Repeated failovers, or an outage of the cluster group, can keep a silent session alive for over 40 s. Its lease of 15 s has long ended by then, and the call fails with "file was deleted".
+
+**Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, which failed before.

@@ -41,6 +41,11 @@ func applySessionSilences(tx kv.Writer, term uint64, silences *wire.SessionSilen
 	return nil
 }
 
+// HasSilentSession reports whether the replicated silences list a session.
+func HasSilentSession(reader kv.Reader) bool {
+	return len(wire.DecodeStored[wire.SessionSilences](reader.Get([]byte{prefixSessionSilences})).GetSessions()) > 0
+}
+
 // inheritSessions must precede the term's first renewal.
 func (s *service) inheritSessions(reader kv.Reader, current *leader) {
 	current.trackNewSessions(reader)

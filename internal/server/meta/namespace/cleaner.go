@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	passesPerGracePeriod = 10
 	// holdersPerPass is the number of sessions with holds that one pass checks for expiry.
 	holdersPerPass = 256
 	// tombstonesPerDelivery keeps the apply time of the target's Raft entry short.
@@ -29,11 +28,11 @@ const (
 // cleaner proposes the cleanup commands of one shard during one term of leadership.
 type cleaner struct {
 	*service
-	shard uint32
-	// orphanSequences has the end of the orphan queue at each pass of the last grace period. It starts
-	// empty in every term, so the time without a leader is not taken from a grace period.
-	orphanSequences []uint64
-	lastHolder      uint64
+	shard      uint32
+	graceTimer graceTimer
+	// hasGracePeriodEnded is set once that of the inherited orphans has.
+	hasGracePeriodEnded bool
+	lastHolder          uint64
 }
 
 func (s *service) runCleaner(ctx context.Context, shard uint32) {
@@ -44,12 +43,12 @@ func (s *service) runCleaner(ctx context.Context, shard uint32) {
 	removed, added, _ := c.getQueueBounds(getOrphanQueue()) // A failure ends the term.
 	group.SetRefusesTakeovers(removed < added)
 	defer group.SetRefusesTakeovers(false)
-	for passCount := 1; periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil; passCount++ {
+	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
 		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.deliverAllTombstones(ctx))
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)
 		}
-		if passCount > passesPerGracePeriod {
+		if c.hasGracePeriodEnded {
 			group.SetRefusesTakeovers(false)
 		}
 	}
@@ -122,13 +121,14 @@ func (c *cleaner) reclaimOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.orphanSequences = append(c.orphanSequences, added); len(c.orphanSequences) <= passesPerGracePeriod {
+	throughSequence, hasEnded := c.graceTimer.advance(c.node.Group(format.ClusterGroup), added)
+	if !hasEnded {
 		return nil
 	}
+	c.hasGracePeriodEnded = true
 	reclaim := &wire.NamespaceCommand_ReclaimOrphans{
-		ThroughSequence: c.orphanSequences[0], ShardCount: c.ShardCount, HasAddedShards: c.Router.GetShardCount() > c.ShardCount,
+		ThroughSequence: throughSequence, ShardCount: c.ShardCount, HasAddedShards: c.Router.GetShardCount() > c.ShardCount,
 	}
-	c.orphanSequences = c.orphanSequences[1:]
 	if reclaim.ThroughSequence <= removed {
 		return nil
 	}

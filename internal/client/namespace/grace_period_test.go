@@ -8,11 +8,24 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
+// A client requests a hold only for a file that stays open, so until then the grace period must last as long as its session.
 func TestNewlyOpenedFileSurvivesRemovalDuringPartition(t *testing.T) {
+	for name, waitInPartition := range map[string]func(*simcluster.Cluster){
+		"without a failover": func(*simcluster.Cluster) { time.Sleep(12 * time.Second) },
+		"with a failover that extends the session": func(cluster *simcluster.Cluster) {
+			time.Sleep(2 * time.Second)
+			cluster.Meta[0].Crash() // It leads the cluster group.
+			time.Sleep(14 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkNewlyOpenedFileSurvives(t, waitInPartition) })
+	}
+}
+
+func checkNewlyOpenedFileSurvives(t *testing.T, waitInPartition func(*simcluster.Cluster)) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		holder, other, ctx := cluster.OpenVolume("holder"), cluster.OpenVolume("other"), t.Context()
 		openFile := func(name string) (format.FileID, *namespace.Handle) {
@@ -29,11 +42,11 @@ func TestNewlyOpenedFileSurvivesRemovalDuringPartition(t *testing.T) {
 		cluster.Net.Isolate("holder")
 		require.NoError(t, other.Unlink(ctx, format.RootID, "old"))
 		require.NoError(t, other.Unlink(ctx, format.RootID, "new"))
-		time.Sleep(12 * time.Second) // This exceeds the grace period, but not the session's lease.
+		waitInPartition(cluster)
 		cluster.Net.Heal()
 
 		require.Equal(t, "old", readShortFile(t, holder, oldID))
 		_, err := holder.Stat(ctx, newID)
-		knownbug.ExpectIntermittentFailure(t, "trace9", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
