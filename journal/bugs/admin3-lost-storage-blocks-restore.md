@@ -11,6 +11,7 @@
 The wait exists because a server refuses a put while it has the blocks under another operation, and a previous server gets no put. If it returns, its blocks have the same bytes as the new ones,
 since both come from one backup. It keeps them if the window is mapped, and otherwise erases only its own copy.
 
-**Cost.** The restore skips mapped windows without reading them, as before. So it exits with 0 although they are lost, and `fsck` and `backup extract` must follow. `TestResumedRestoreReplacesLostBlocks` shows that as a known bug.
+**Lost blocks of mapped windows.** The restore skipped mapped windows, and so exited with 0 although they were lost. It now reads the last block of each of their extents, and puts the extent
+again if no server has it. That costs one get of 4 KiB for each extent of up to 1 MiB. Reading whole extents would cost as much as not resuming; `fsck` does that.
 
-**Tests.** `TestRestoreResumesWithoutLostStorageServers`, in which the servers return afterwards, and `TestFsckNamesUnfinishedRestore`.
+**Tests.** `TestRestoreResumesWithoutLostStorageServers`, in which the servers return afterwards, `TestResumedRestoreReplacesLostBlocks`, and `TestFsckNamesUnfinishedRestore`.

@@ -16,7 +16,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -88,11 +87,10 @@ func TestResumedRestoreReplacesLostBlocks(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 
-		f.restore(stream)
+		restored := f.restore(stream)
 		time.Sleep(3 * time.Minute)
 		status := f.getStatus(f.target)
-		knownbug.ExpectFailure(t, "admin3", func(t require.TestingT) {
-			require.EqualValues(t, 3*80*format.GetBlockCount(10_000)*format.SealedBlockSize, status.StoredBytes, status.Problems)
-		})
+		require.EqualValues(t, 3*80*format.GetBlockCount(10_000)*format.SealedBlockSize, status.StoredBytes, status.Problems)
+		f.requireEqualTrees(restored)
 	})
 }

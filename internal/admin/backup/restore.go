@@ -102,16 +102,21 @@ func (r *importer) restoreRecord(ctx context.Context, tasks *errgroup.Group, rec
 		if shard, count := r.getShard(content.Window), r.client.Meta().GetCachedCluster().CountShards(); shard > count {
 			return errcode.New(errcode.InvalidArgument, "the backup has a file of shard %d, but the cluster has %d shards; run 'blindfs cluster resize --shards N' with the source cluster's count, and restore again", shard, count)
 		}
+		restore := r.restoreWindow
 		if r.uncertainCount > 0 {
-			if isMapped, err := r.settleWindow(ctx, content.Window); err != nil || isMapped {
+			switch isMapped, err := r.settleWindow(ctx, content.Window); {
+			case err != nil:
 				return err
+			case isMapped:
+				restore = r.replaceLostExtents
+			default:
+				r.uncertainCount--
 			}
-			r.uncertainCount--
 		}
 		r.pendingWindows.Add(1)
 		tasks.Go(func() error {
 			defer r.pendingWindows.Done()
-			return r.restoreWindow(ctx, content.Window)
+			return restore(ctx, content.Window)
 		})
 		return ctx.Err()
 	case *wire.BackupRecord_Entries:
@@ -162,6 +167,31 @@ func (r *importer) restoreWindow(ctx context.Context, window *wire.BackupWindow)
 			return err
 		}
 	}
+}
+
+// replaceLostExtents puts those extents of a mapped window again that no storage server has any longer. An extent is
+// stored as one record, so its last block stands for all of them.
+func (r *importer) replaceLostExtents(ctx context.Context, window *wire.BackupWindow) error {
+	sealedBlocks := window.SealedBlocks
+	for _, extent := range window.Extents {
+		size := int(extent.BlockCount) * format.SealedBlockSize
+		part := &wire.BackupWindow{File: window.File, State: window.State, Extents: []*wire.Extent{extent}, SealedBlocks: sealedBlocks[:size]}
+		sealedBlocks = sealedBlocks[size:]
+		lastBlock := newFragmentRange(r.id.Volume, window.File, extent)
+		lastBlock.FirstBlock, lastBlock.BlockCount = extent.FirstBlock+uint64(extent.BlockCount)-1, 1
+		for {
+			err := r.client.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{lastBlock}})
+			if errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt) {
+				err = r.attemptWindow(ctx, part)
+			}
+			if err == nil {
+				break
+			} else if !errors.Is(err, session.ErrReplaced) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *importer) attemptWindow(ctx context.Context, window *wire.BackupWindow) error {
