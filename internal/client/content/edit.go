@@ -12,8 +12,9 @@ import (
 type BlockEditor func(index uint64, contents []byte) error
 
 // EditBlocks atomically reads, edits and writes up to MaxBatchLength consecutive blocks. It never changes the
-// length, and skips the blocks past the edge. If edit fails, nothing changes.
-func (s *Store) EditBlocks(ctx context.Context, id format.FileID, firstBlock uint64, blockCount int, edit BlockEditor) error {
+// length, and skips the blocks past the edge. If edit fails, nothing changes. sinceGeneration is as in
+// CommitIfPrivate, or 0 for no condition.
+func (s *Store) EditBlocks(ctx context.Context, id format.FileID, firstBlock uint64, blockCount int, sinceGeneration uint64, edit BlockEditor) error {
 	if blockCount < 1 || blockCount > MaxBatchLength {
 		return errcode.New(errcode.InvalidArgument, "edit has %d blocks, expected 1 to %d", blockCount, MaxBatchLength)
 	}
@@ -21,7 +22,9 @@ func (s *Store) EditBlocks(ctx context.Context, id format.FileID, firstBlock uin
 	for index := range mutations {
 		mutations[index] = mutation{kind: kindEdit, offset: getBlockOffset(firstBlock + uint64(index)), edit: edit}
 	}
-	_, err := s.newTransaction(id, mutations...).run(ctx)
+	t := s.newTransaction(id, mutations...)
+	t.condition = generationCondition{plaintextGeneration: sinceGeneration, allowsOwnChanges: true}
+	_, err := t.run(ctx)
 	return err
 }
 

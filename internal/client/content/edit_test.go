@@ -45,7 +45,7 @@ func TestEditBlocksMatchesModel(t *testing.T) {
 				model = clienttest.TruncateModel(model, offset)
 			default:
 				first, count := random.IntN(6), 1+random.IntN(3)
-				require.NoError(t, volume.EditBlocks(ctx, file, uint64(first), count, func(index uint64, contents []byte) error {
+				require.NoError(t, volume.EditBlocks(ctx, file, uint64(first), count, 0, func(index uint64, contents []byte) error {
 					if !bytes.Equal(contents, getBlocks(int(index), 1)) {
 						return errcode.New(errcode.Conflict, "block %d is stale", index)
 					}
@@ -69,7 +69,7 @@ func TestConcurrentEditsAndAppendsAllApply(t *testing.T) {
 			volume := cluster.OpenVolume(name)
 			for range roundCount {
 				writers.Go(func() error {
-					return volume.EditBlocks(t.Context(), file, 0, 1, func(_ uint64, contents []byte) error { contents[0]++; return nil })
+					return volume.EditBlocks(t.Context(), file, 0, 1, 0, func(_ uint64, contents []byte) error { contents[0]++; return nil })
 				})
 				writers.Go(func() error { return volume.Commit(t.Context(), file, content.Batch{content.NewAppend([]byte("x"))}) })
 			}

@@ -103,10 +103,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
 			}
-			if !hasHandle && n.kernel.maySetAttrUndoRaise(origin.time, out.Size) {
-				f.repeatRaiseAfterSetAttr(ctx, n, origin, out.Size)
-				isDropped = true
-			}
 			if err = f.applyPermissions(ctx, n, in.Pid, isDropped); err == nil && hasHandle {
 				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
 			}
@@ -150,9 +146,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}
 		// A later writeback would replace the time. The kernel suspends writeback during a truncate.
-		if change.ModifyTime != nil && !isTruncate && n.kernel.hasCachedPages.Load() && f.mappings.findPages(n.id) != nil {
+		if change.ModifyTime != nil && !isTruncate && n.kernel.hasCachedPages.Load() && f.cache.mappings.findPages(n.id) != nil {
 			f.synchronizeFile(n)
-			if err := f.stores.waitForFile(ctx, n.id); err != nil {
+			if err := f.cache.stores.waitForFile(ctx, n.id); err != nil {
 				return err
 			}
 		}

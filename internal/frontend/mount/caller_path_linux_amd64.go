@@ -26,11 +26,3 @@ func isArchitectureOpen(number uint64) bool {
 }
 
 func isArchitectureAccess(number uint64) bool { return number == unix.SYS_ACCESS }
-
-func isArchitectureStat(number uint64) bool {
-	return number == unix.SYS_STAT || number == unix.SYS_FSTAT || number == unix.SYS_LSTAT || number == unix.SYS_NEWFSTATAT
-}
-
-func isArchitectureTimeChange(number uint64) bool {
-	return number == unix.SYS_UTIME || number == unix.SYS_UTIMES || number == unix.SYS_FUTIMESAT
-}

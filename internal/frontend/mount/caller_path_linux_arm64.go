@@ -16,9 +16,3 @@ func getArchitecturePathArguments(number uint64) []int {
 func isArchitectureOpen(uint64) bool { return false }
 
 func isArchitectureAccess(uint64) bool { return false }
-
-func isArchitectureStat(number uint64) bool {
-	return number == unix.SYS_FSTAT || number == unix.SYS_NEWFSTATAT
-}
-
-func isArchitectureTimeChange(uint64) bool { return false }

@@ -7,7 +7,3 @@ func getArchitecturePathArguments(uint64) []int { return nil }
 func isArchitectureOpen(uint64) bool { return false }
 
 func isArchitectureAccess(uint64) bool { return false }
-
-func isArchitectureStat(uint64) bool { return false }
-
-func isArchitectureTimeChange(uint64) bool { return false }

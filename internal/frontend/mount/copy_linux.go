@@ -26,7 +26,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		destination.kernel.recordExclusiveLock()
 		destination.kernel.takeAnnouncement(in.Pid)
 		defer func() { f.finishExtension(destination, end) }()
-		if err := f.stores.waitForFile(ctx, destination.id); err != nil {
+		if err := f.cache.stores.waitForFile(ctx, destination.id); err != nil {
 			return err
 		}
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {

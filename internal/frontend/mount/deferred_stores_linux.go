@@ -18,11 +18,11 @@ import (
 // writeback is one request with dirty pages, whose commit runs in the background.
 type writeback struct {
 	file       *node
+	pages      *mappedPages
 	firstBlock uint64
 	data       []byte
-	// shrinks and exposedSize describe the kernel's inode as of the request.
-	shrinks     []sizeReply
-	exposedSize uint64
+	// shrinks are those that were pending at the request.
+	shrinks []sizeReply
 	// isDeferred is guarded by storeTable.mutex.
 	isDeferred bool
 	// finished is closed once err is set.
@@ -111,7 +111,7 @@ func (t *storeTable) finishCommit(w *writeback, err error) {
 		return
 	}
 	if err != nil {
-		w.file.storeFailure.Store(&storeFailure{advanceClock(), err})
+		w.pages.failure.Store(&storeFailure{advanceClock(), err})
 	}
 	blocks := t.files[w.file.id]
 	for index := w.firstBlock; index < w.getEndBlock(); index++ {
@@ -169,9 +169,12 @@ func waitForWritebacks(ctx context.Context, writebacks []*writeback) error {
 
 // checkDeferredStores returns the last failure of a deferred writeback, if the handle can have been its mapping's and no
 // fsync has reported it. A close does not count as a report, since it can be a child's, which ignores the result.
-func (h *openHandle) checkDeferredStores(file *node, isSync bool) error {
-	failure := file.storeFailure.Load()
-	if failure == nil || !h.isReadWrite || failure.time < h.openTime || h.reportedFailure.Load() == failure {
+func (c *pageCache) checkDeferredStores(h *openHandle, isSync bool) error {
+	if !h.isReadWrite {
+		return nil
+	}
+	failure := c.mappings.findPages(h.fileID).failure.Load()
+	if failure == nil || failure.time < h.openTime || h.reportedFailure.Load() == failure {
 		return nil
 	}
 	if isSync {

@@ -6,16 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 func TestFinalEvictionHasTheTimeoutOfTheCommit(t *testing.T) {
 	t.Parallel()
-	f := &fileSystem{stores: newStoreTable(), nodes: newNodeTable(namespace.Info{ID: format.RootID}, nil)}
-	f.handles.add(&openHandle{fileID: format.RootID, isReadWrite: true})
-	f.pagesInUse.RLock()
+	c := newPageCache(&fileSystem{})
+	c.mappings.addHandle(&openHandle{fileID: format.RootID})
+	c.pagesInUse.RLock()
 
-	time.AfterFunc(unmountTimeout+time.Second, f.pagesInUse.RUnlock)
-	require.NoError(t, f.commitFinalStores(t.Context()))
+	time.AfterFunc(unmountTimeout+time.Second, c.pagesInUse.RUnlock)
+	require.NoError(t, c.commitFinalStores(t.Context()))
 }

@@ -39,10 +39,6 @@ type kernelInode struct {
 	raiseCount atomic.Int32
 
 	mutex sync.Mutex
-	// maxExposedSize is the largest size that a reply can have shown to a caller while a page with an older size stayed cached.
-	// exposureTime is that of the last such reply.
-	maxExposedSize uint64
-	exposureTime   logicalTime
 	// sizes has every value that the size has now, or can get from a recorded reply.
 	sizes sizeSet
 	// formerSizes has the values that the holder of the inode's lock can have read before they left sizes, with
@@ -55,8 +51,6 @@ type kernelInode struct {
 	pendingShrinks []sizeReply
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
 	pendingSetAttr *sizeReply
-	// setAttrEndTime is when such a reply last stopped being pending.
-	setAttrEndTime logicalTime
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
 	// lastExtension is the end of the last write, if the size could not be that large before its time.
@@ -247,9 +241,6 @@ func (k *kernelInode) recordProbe(since logicalTime, size uint64, current permis
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.permissions = current
-	if k.exposureTime < since { // The kernel writes back no store past its size, so a former size protects none.
-		k.maxExposedSize = min(k.maxExposedSize, max(size, k.pendingWriteEnds.high))
-	}
 	// After a notification has raised the size, it can wait for a page that the probe's request has locked.
 	for _, raise := range k.pendingRaises {
 		raise.isReached = raise.isReached || raise.startTime < since && raise.size <= size
@@ -315,7 +306,7 @@ func (k *kernelInode) confirmSetAttr() {
 	k.confirmationTime, k.sizeBeforeWrite = advanceClock(), nil
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
-		k.pendingSetAttr, k.setAttrEndTime = nil, k.confirmationTime
+		k.pendingSetAttr = nil
 	}
 }
 

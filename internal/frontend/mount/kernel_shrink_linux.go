@@ -47,16 +47,3 @@ func (k *kernelInode) listPendingShrinks() []sizeReply {
 	}
 	return shrinks
 }
-
-// recordExposedSize precedes a reply after which a program can rely on its stores below size.
-func (k *kernelInode) recordExposedSize(size uint64) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.maxExposedSize, k.exposureTime = max(k.maxExposedSize, size), advanceClock()
-}
-
-func (k *kernelInode) getMaxExposedSize() uint64 {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.maxExposedSize
-}

@@ -18,8 +18,6 @@ const (
 	maxProbeAttempts = 100
 	// maxFaultProbeAttempts replaces it for a page fault, which then does without the lower size.
 	maxFaultProbeAttempts = 10
-	// maxBlockedRaises bounds the threads that raiseSizeBesideFaults leaves waiting for the pages of one file.
-	maxBlockedRaises = 256
 	// probePollInterval, times the attempt's number, is the delay between two probes.
 	probePollInterval = 500 * time.Microsecond
 )
@@ -46,9 +44,16 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 		isDropped = true
 	}
 	reachedSize, isRaised := f.raiseKernelSize(n, origin, attributes.Size)
-	n.kernel.recordExposedSize(reachedSize)
+	n.confirmSizeGeneration()
 	n.kernel.recordWaitingThread(origin.threadID)
 	return isRaised || isDropped, reachedSize < attributes.Size
+}
+
+// confirmSizeGeneration updates sizeGeneration, if the kernel's size cannot fall below the last seen one.
+func (n *node) confirmSizeGeneration() {
+	if seen := n.lastSeen.Load(); n.kernel.getMinimumSize() >= seen.encoded.Size {
+		n.sizeGeneration.Store(seen.generation)
+	}
 }
 
 // dropReports makes the kernel ignore the attributes in its unfinished requests for a file.
@@ -91,36 +96,6 @@ func (f *fileSystem) notifySize(file *node, origin requestOrigin, size uint64) (
 	return raise.size
 }
 
-// raiseSizeBesideFaults is raiseKernelSize, but does not wait for a page fault that waits for another client. Such a fault
-// keeps its pages locked. While no page has contents, none has to be dropped, so it suffices that the kernel has the size.
-func (f *fileSystem) raiseSizeBesideFaults(file *node, origin requestOrigin, size uint64) (reachedSize uint64) {
-	result := make(chan uint64, 1)
-	go func() {
-		reachedSize, _ := f.raiseKernelSize(file, origin, size)
-		result <- reachedSize
-	}()
-	for delay, isNotified := stalledEvictionDelay, false; ; delay = min(2*delay, stalledEvictionDelay) {
-		select {
-		case reachedSize = <-result:
-			return reachedSize
-		case <-time.After(delay):
-		}
-		if isNotified {
-			reachedSize = file.kernel.limitToCeiling(origin, size)
-			if kernelSize, err := f.readKernelSize(f.lifetime, file); err == nil && kernelSize >= reachedSize && file.pages.isEmpty() {
-				return reachedSize
-			}
-		} else if file.pages.isEmpty() && file.kernel.raiseCount.Load() < maxBlockedRaises {
-			delay, isNotified = probePollInterval, true
-			file.kernel.raiseCount.Add(1)
-			go func() {
-				defer file.kernel.raiseCount.Add(-1)
-				f.notifySize(file, origin, size)
-			}()
-		}
-	}
-}
-
 // limitToKernelSize returns the lesser of end and the kernel's size, or a lower bound if that cannot be read.
 func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint64) uint64 {
 	if !file.kernel.mayBeBelow(end) {
@@ -129,7 +104,6 @@ func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint
 	size, err := f.readKernelSize(ctx, file)
 	if err != nil {
 		size = file.kernel.getMinimumSize()
-		file.kernel.recordExposedSize(end)
 	}
 	return min(end, size)
 }
@@ -146,6 +120,7 @@ func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID
 
 // restoreKernelSize precedes the reply to an open or a lock. It resets a size that a raise cannot correct.
 func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID uint32) error {
+	defer file.confirmSizeGeneration()
 	if !file.kernel.needsReset() || f.resetKernelSize(ctx, file) == nil {
 		return nil
 	}
@@ -197,7 +172,7 @@ func (f *fileSystem) lowerKernelSizeWithLimit(ctx context.Context, file *node, s
 		case kernelSize <= size:
 			return nil
 		case attempt == 0:
-			release = f.excludeLastPage(ctx, file, size)
+			release = f.cache.excludeLastPage(ctx, file, size)
 		}
 		time.Sleep(attempt * probePollInterval) // The kernel drops every size during a truncate.
 		timeout := probeTimeout
@@ -238,7 +213,6 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
-	file.kernel.recordExposedSize(end)
 }
 
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
@@ -267,9 +241,6 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 		if isRecorded = out.Size == size; !isRecorded || !f.prober.resettingThreads.CompareAndSwap(origin.threadID, false, true) {
 			file.lowerings.addToCount(-1)
 		}
-	}
-	if !isTruncate { // A truncate that changes the kernel's size writes back and drops every older page before it returns.
-		file.kernel.recordExposedSize(out.Size)
 	}
 }
 

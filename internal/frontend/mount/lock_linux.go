@@ -195,7 +195,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
 		// Their handles report a failed commit.
 		f.synchronizeFile(file)
-		f.rejectFencedStores()
+		f.cache.rejectFencedStores()
 		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
@@ -238,7 +238,7 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, threadID
 // releaseLocks ends the locks that were taken through uses.
 func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	for _, use := range uses {
-		f.rejectFencedStores()
+		f.cache.rejectFencedStores()
 		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
 		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
 		_, err := f.volume.SetLock(ctx, file.id, lock.Lock{IsFlock: use.isFlock, Last: lock.MaxOffset, Owner: use.owner, Handle: use.handle})

@@ -84,17 +84,3 @@ func isUnrelated(caller, holder []processIdentity) bool {
 	}
 	return false
 }
-
-// rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they
-// would apply afterwards. Deferred ones end before the release in either case.
-func (f *fileSystem) rejectFencedStores() {
-	defer func() { _ = f.stores.waitForAll(f.lifetime) }() // No lock is released after that context has ended.
-	if !f.volume.HasLostLocks() {
-		return
-	}
-	for _, id := range f.mappings.listFiles() {
-		if file := f.nodes.find(id); file != nil {
-			f.synchronizeFile(file)
-		}
-	}
-}

@@ -22,12 +22,12 @@ import (
 const maxStoreAttempts = 100
 
 // storeIntoMappings precedes the reply with data to a READ. It does nothing for one into the page cache.
-func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, in *fuse.ReadIn, data []byte) error {
-	files := slices.DeleteFunc(f.mappings.listFiles(), func(id format.FileID) bool {
-		file := f.nodes.find(id)
+func (c *pageCache) storeIntoMappings(ctx context.Context, opened *openHandle, in *fuse.ReadIn, data []byte) error {
+	files := slices.DeleteFunc(c.mappings.listFiles(), func(id format.FileID) bool {
+		file := c.nodes.find(id)
 		return file == nil || !file.kernel.hasCachedPages.Load()
 	})
-	if len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 || len(files) == 0 && !f.prober.device.mayMapOtherMount(in.Pid) {
+	if len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 || len(files) == 0 && !c.prober.device.mayMapOtherMount(in.Pid) {
 		return nil
 	}
 	call, isTraced := traceRead(ctx, opened, in)
@@ -38,7 +38,7 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 	if !isKnown { // The destination may be a mapping.
 		return errEndOfCall
 	}
-	regions := f.listSharedRegions(maps, files)
+	regions := c.listSharedRegions(maps, files)
 	buffers, _ := call.readBuffers(in.Pid)
 	skippedSize := int(in.Offset - call.offset)
 	for _, buffer := range buffers {
@@ -52,7 +52,7 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 			}
 			threadID, stored := in.Pid, bytes.Clone(part[start-address:end-address]) // The request can end before the store.
 			select {
-			case err := <-f.prober.device.startDetached(func() error { return storeMemory(threadID, start, stored) }):
+			case err := <-c.prober.device.startDetached(func() error { return storeMemory(threadID, start, stored) }):
 				if err != nil {
 					return err
 				}
@@ -67,10 +67,9 @@ func (f *fileSystem) storeIntoMappings(ctx context.Context, opened *openHandle, 
 type memoryRegion struct{ start, end uintptr }
 
 // listSharedRegions returns the writable shared mappings in maps that are of files or of other mounts.
-func (f *fileSystem) listSharedRegions(maps string, files []format.FileID) (regions []memoryRegion) {
+func (c *pageCache) listSharedRegions(maps string, files []format.FileID) (regions []memoryRegion) {
 	for line := range strings.Lines(maps) {
-		_, rest, _ := strings.Cut(line, " ")
-		if isShared := len(rest) > 3 && rest[1] == 'w' && rest[3] == 's'; !isShared {
+		if !isWritableSharedMapping(line) {
 			continue
 		}
 		var region memoryRegion
@@ -78,7 +77,7 @@ func (f *fileSystem) listSharedRegions(maps string, files []format.FileID) (regi
 		if _, err := fmt.Sscanf(line, "%x-%x %s %s %x:%x", &region.start, &region.end, new(string), new(string), &major, &minor); err != nil {
 			continue
 		}
-		isOnOtherMount := f.prober.device.isOtherMount(major, minor)
+		isOnOtherMount := c.prober.device.isOtherMount(major, minor)
 		if isOnOtherMount || slices.ContainsFunc(files, func(id format.FileID) bool { return hasMapping(line, getInodeNumber(id)) }) {
 			regions = append(regions, region)
 		}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ func (c *blockContents) getDigest() blockDigest { return sha256.Sum224(c[:]) }
 // baseline describes a block of the page cache as of its last read or writeback.
 type baseline struct {
 	digest blockDigest
+	// generation is a plaintext generation from before the read, or 0 if no store may be committed.
+	generation uint64
 	// intactSize is the offset within the block from which the kernel may have replaced bytes with zeros, as
 	// it does past its size of the file.
 	intactSize uint16
@@ -53,17 +56,19 @@ type baselineKey struct {
 // report evictions, so it also holds some for blocks that no longer are.
 type mappedPages struct {
 	copies *lru.Cache[baselineKey, *blockContents]
-	// handleCount and wasRead are guarded by mappingTable.mutex.
-	handleCount int
-	wasRead     bool
+	// failure is the last one of a deferred writeback.
+	failure atomic.Pointer[storeFailure]
+	// mappingTable.mutex guards the changes of these. handles tells for each whether it was open at a poisoning.
+	handles    map[*openHandle]bool
+	isPoisoned atomic.Bool
+	// releaseFences, unless nil, must be called when the poisoning ends.
+	releaseFences func()
+	wasRead       bool
 
 	mutex     sync.Mutex
 	baselines map[uint64]baseline
 	// expiring holds the older baselines while the kernel drops their pages, and is nil otherwise.
 	expiring map[uint64]baseline
-	// ownership is nil while no page is cached or requested.
-	ownership       *ownership
-	cancelOwnership func()
 }
 
 // getBaseline returns nil contents if only the digest has been kept.
@@ -78,22 +83,33 @@ func (p *mappedPages) getBaseline(index uint64) (found baseline, contents *block
 }
 
 // setBaseline keeps contents, which must not change afterwards.
-func (p *mappedPages) setBaseline(index uint64, contents *blockContents, intactSize int, cutOffset uint16) {
-	digest := contents.getDigest()
+func (p *mappedPages) setBaseline(index uint64, contents *blockContents, next baseline) {
+	next.digest = contents.getDigest()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.baselines[index] = baseline{digest, uint16(intactSize), cutOffset}
+	p.baselines[index] = next
 	p.copies.Add(baselineKey{p, index}, contents)
 }
 
+// pageSource describes a read into the page cache.
+type pageSource struct {
+	generation, kernelSize uint64
+	// isSizeStale is set if the data past kernelSize can be another client's. The kernel would drop stores into it.
+	isSizeStale bool
+}
+
 // recordRead precedes the reply to a read of requestSize bytes into the page cache. The kernel fills what data
-// lacks with zeros, and a writeback zeroes what it has past kernelSize.
-func (p *mappedPages) recordRead(offset uint64, requestSize int, data []byte, kernelSize uint64) {
+// lacks with zeros, and a writeback zeroes what it has past source.kernelSize.
+func (p *mappedPages) recordRead(offset uint64, requestSize int, data []byte, source pageSource) {
 	for start := 0; start < requestSize; start += format.BlockSize {
 		contents := new(blockContents)
 		copy(contents[:], data[min(start, len(data)):])
 		index := (offset + uint64(start)) / format.BlockSize
-		p.setBaseline(index, contents, format.BlockSize, lowerCutOffset(0, index, kernelSize))
+		next := baseline{intactSize: format.BlockSize, cutOffset: lowerCutOffset(0, index, source.kernelSize)}
+		if !source.isSizeStale || index < source.kernelSize/format.BlockSize {
+			next.generation = source.generation
+		}
+		p.setBaseline(index, contents, next)
 	}
 }
 
@@ -118,8 +134,6 @@ func (p *mappedPages) limitBaselines(maxCount int, dropPages func()) {
 // until it ends. Pages that were read earlier need no baseline, because each open empties the page cache.
 type mappingTable struct {
 	copies *lru.Cache[baselineKey, *blockContents]
-	// waitingReadCount counts the READs in acquirePages.
-	waitingReadCount atomic.Int32
 
 	mutex sync.Mutex
 	files map[format.FileID]*mappedPages
@@ -160,24 +174,53 @@ func (t *mappingTable) recordPageRead(id format.FileID) {
 }
 
 // addHandle precedes the reply to an open with O_RDWR.
-func (t *mappingTable) addHandle(id format.FileID) {
+func (t *mappingTable) addHandle(opened *openHandle) {
+	id := opened.fileID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.files[id] == nil {
-		t.files[id] = &mappedPages{copies: t.copies, baselines: map[uint64]baseline{}}
+		t.files[id] = &mappedPages{copies: t.copies, handles: map[*openHandle]bool{}, baselines: map[uint64]baseline{}}
 	}
-	t.files[id].handleCount++
+	t.files[id].handles[opened] = false
 }
 
-// removeHandle reverses addHandle.
-func (t *mappingTable) removeHandle(id format.FileID) {
+// errPoisoned refuses a writable page or a writeback.
+var errPoisoned = errors.New("earlier stores into a mapping of the file were lost; unmap it and close each descriptor that had O_RDWR then")
+
+// poisonFile refuses all stores until the current handles are released, because their programs can depend on lost ones.
+// It reports false if there is no handle. releaseFences may be nil.
+func (t *mappingTable) poisonFile(id format.FileID, releaseFences func()) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pages := t.files[id]
-	if pages.handleCount--; pages.handleCount > 0 {
+	if pages == nil {
+		return false
+	}
+	for opened := range pages.handles {
+		pages.handles[opened] = true
+	}
+	if pages.isPoisoned.Store(true); releaseFences != nil {
+		pages.releaseFences = releaseFences
+	}
+	return true
+}
+
+// removeHandle reverses addHandle.
+func (t *mappingTable) removeHandle(opened *openHandle) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pages := t.files[opened.fileID]
+	delete(pages.handles, opened)
+	if pages.isPoisoned.Load() && !slices.Contains(slices.Collect(maps.Values(pages.handles)), true) {
+		if pages.isPoisoned.Store(false); pages.releaseFences != nil {
+			go pages.releaseFences()
+		}
+		pages.releaseFences = nil
+	}
+	if len(pages.handles) > 0 {
 		return
 	}
-	delete(t.files, id)
+	delete(t.files, opened.fileID)
 	if pages.wasRead {
 		if t.readFileCount--; t.readFileCount == 0 {
 			t.updateNotice(false)
@@ -185,9 +228,6 @@ func (t *mappingTable) removeHandle(id format.FileID) {
 	}
 	pages.mutex.Lock()
 	defer pages.mutex.Unlock()
-	if pages.ownership != nil {
-		pages.cancelOwnership()
-	}
 	for index := range pages.baselines {
 		t.copies.Remove(baselineKey{pages, index})
 	}

@@ -11,20 +11,20 @@ import (
 
 func TestBaselinesLastUntilTheirPagesAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := newMappingTable()
-		table.addHandle(format.RootID)
+		table, opened := newMappingTable(), &openHandle{fileID: format.RootID}
+		table.addHandle(opened)
 		pages := table.findPages(format.RootID)
 		hasBaseline := func(index uint64) bool { _, _, ok := pages.getBaseline(index); return ok }
-		pages.recordRead(0, 3*format.BlockSize, []byte("short"), 5)
+		pages.recordRead(0, 3*format.BlockSize, []byte("short"), pageSource{kernelSize: 5})
 		dropped := make(chan struct{})
 		pages.limitBaselines(2, func() { <-dropped })
-		pages.recordRead(0, format.BlockSize, []byte("short"), 5)
+		pages.recordRead(0, format.BlockSize, []byte("short"), pageSource{kernelSize: 5})
 		require.True(t, hasBaseline(2))
 		close(dropped)
 		synctest.Wait()
 		require.False(t, hasBaseline(2))
 		require.True(t, hasBaseline(0))
-		table.removeHandle(format.RootID)
+		table.removeHandle(opened)
 		require.Nil(t, table.findPages(format.RootID))
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime/debug"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,13 +27,21 @@ func TestMappingBesideChangesOfTail(t *testing.T) {
 			cluster := startCluster(t)
 			m := startMount(t, cluster, flags...)
 			f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: m.path}
-			f.runCase("Stores", testStoresBesideTruncates)
+			f.runCase("Stores", func(f *fixture) { require.NoError(f, f.storeBesideTruncates(f.onB("file"))) })
 			f.runCase("Loads", testLoadsBesideTruncates)
-			f.runCase("ZerosAfterExtension", testStoreOfZerosAfterExtension)
 			m.waitUntilUnused()
 			require.NoError(t, m.stop())
 			// The kernel repeats a READ that has failed, so only some failures give SIGBUS.
 			require.NotContains(t, fmt.Sprint(m.command.Stderr), "request failed")
+
+			allowLoss(t, lostStores)
+			f.rootB = startMount(t, cluster, flags...).path
+			f.runCase("ZerosAfterExtension", testStoreOfZerosAfterExtension)
+			f.runCase("StoresBesideForeignAppends", func(f *fixture) {
+				if err := f.storeBesideTruncates(f.onA("file")); !isRefusedStore(err) {
+					require.NoError(f, err)
+				}
+			})
 		})
 	}
 }
@@ -79,7 +86,12 @@ func testTruncatesDoNotStall(f *fixture) {
 		}
 		return unix.Msync(mapping, unix.MS_SYNC)
 	}
-	err := repeatDuringTruncates(file, measureTruncate, f.newTailAppender(f.onA("file")), statFile, store)
+	err := repeatDuringTruncates(file, measureTruncate, f.newTailAppender(f.onA("file")), statFile, func() error {
+		if err := catchFault(store); !isRefusedStore(err) {
+			return err
+		}
+		return nil
+	})
 	knownbug.ExpectIntermittentFailure(f, "fuse4-stall", func(t require.TestingT) {
 		require.Less(t, maxDuration, 5*time.Second)
 		require.NoError(t, err)
@@ -92,14 +104,8 @@ func repeatDuringTruncates(file *os.File, steps ...func() error) error {
 	var workers errgroup.Group
 	for _, step := range steps {
 		workers.Go(func() (err error) {
-			debug.SetPanicOnFault(true)
-			defer func() {
-				if fault := recover(); fault != nil {
-					err = fmt.Errorf("access to the mapping: %v", fault)
-				}
-			}()
 			for ; err == nil && !isDone.Load(); time.Sleep(time.Millisecond) {
-				err = step()
+				err = catchFault(step)
 			}
 			return err
 		})
@@ -132,10 +138,18 @@ func (f *fixture) newTailAppender(path string) func() error {
 	}
 }
 
-func testStoresBesideTruncates(f *fixture) {
+// storeBesideTruncates increments a counter until a store fails, and requires that the file has each acknowledged increment.
+func (f *fixture) storeBesideTruncates(appenderPath string) error {
 	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
-	counter, expected := mapping[fixedSize-8:], uint64(0)
-	err := repeatDuringTruncates(file, f.newTailAppender(f.onA("file")), func() error {
+	counter, expected, acknowledged := mapping[fixedSize-8:], uint64(0), uint64(0)
+	syncCounter := func() error {
+		err := unix.Msync(mapping, unix.MS_SYNC)
+		if err == nil {
+			acknowledged = expected
+		}
+		return err
+	}
+	err := repeatDuringTruncates(file, f.newTailAppender(appenderPath), func() error {
 		if actual := binary.LittleEndian.Uint64(counter); actual != expected {
 			return fmt.Errorf("the counter is %d, expected %d", actual, expected)
 		}
@@ -143,15 +157,18 @@ func testStoresBesideTruncates(f *fixture) {
 		if binary.LittleEndian.PutUint64(counter, expected); expected%4 != 0 {
 			return nil
 		}
-		return unix.Msync(mapping, unix.MS_SYNC)
+		return syncCounter()
 	})
-	require.NoError(f, err)
-	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
-	require.Equal(f, expected, binary.LittleEndian.Uint64([]byte(readFile(f.T, f.onA("file")))[fixedSize-8:]))
+	if err == nil {
+		err = syncCounter()
+	}
+	stored := binary.LittleEndian.Uint64([]byte(readFile(f.T, f.onA("file")))[fixedSize-8:])
+	require.True(f, acknowledged <= stored && stored <= expected, "the counter is %d, expected %d to %d", stored, acknowledged, expected)
+	return err
 }
 
 func testLoadsBesideTruncates(f *fixture) {
-	file, mapping := f.mapOnB(repeatByte('s', fixedSize), fixedSize)
+	file, mapping := f.mapReadOnlyOnB(repeatByte('s', fixedSize), fixedSize)
 	err := repeatDuringTruncates(file, newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2), f.newTailAppender(f.onA("file")), f.newTailAppender(f.onB("file")), func() error {
 		if value := mapping[fixedSize-1]; value != 's' {
 			return fmt.Errorf("loaded %q, expected 's'", value)
@@ -161,12 +178,13 @@ func testLoadsBesideTruncates(f *fixture) {
 	require.NoError(f, err)
 }
 
-// The page is first read with a record past the kernel's size.
+// The page is first requested with a record past the kernel's size.
 func testStoreOfZerosAfterExtension(f *fixture) {
 	file, mapping := f.mapOnB("header,", 13)
 	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+	f.requireStoreOrRefusal(mapping, 0, "H", "header,record")
+	require.NoError(f, errors.Join(file.Truncate(13), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
 	mapping[0] = 'H'
-	require.NoError(f, file.Truncate(13))
 	clear(mapping[7:10])
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
 	f.requireContents("file", "Header,\x00\x00\x00ord")

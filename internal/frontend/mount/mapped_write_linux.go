@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,8 +15,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// The kernel writes back whole pages, whose other bytes can be arbitrarily stale. This file commits only the
-// bytes that differ from the page's baseline, and never extends the file (journal/mapped-writeback.md).
+// The kernel writes back whole pages, whose other bytes can predate this mount's own writes. This file commits only the
+// bytes that differ from the page's baseline, and only if no other client has changed the file since. It never extends the file.
 
 // dirtyBlock is a block of the page cache that the kernel writes back.
 type dirtyBlock struct {
@@ -26,8 +27,8 @@ type dirtyBlock struct {
 	data []byte
 }
 
-// mergeStores applies the stores to current, the block's contents in the file. It reports false if another
-// writer may have changed a byte that has a store, or if stores cannot be told from the kernel's zeros.
+// mergeStores applies the stores to current, the block's contents in the file. It reports false if the
+// baseline's contents are unknown, or if stores cannot be told from the kernel's zeros.
 func (b *dirtyBlock) mergeStores(current []byte) bool {
 	if b.original == nil && !b.recoverOriginal(current) && !b.recoverOriginal(b.data) {
 		return false
@@ -41,8 +42,7 @@ func (b *dirtyBlock) mergeStores(current []byte) bool {
 		if value == b.original[index] || value == 0 && index >= int(b.intactSize) {
 			continue
 		}
-		isAmbiguous := value == 0 && b.cutOffset > 0 && index >= int(b.cutOffset)
-		if isAmbiguous || current[index] != b.original[index] && current[index] != value {
+		if value == 0 && b.cutOffset > 0 && index >= int(b.cutOffset) {
 			return false
 		}
 		current[index] = value
@@ -70,33 +70,33 @@ func (b *dirtyBlock) getNextBaseline() *blockContents {
 }
 
 // writeMappedPages commits the stores in pages that the kernel writes back. It does not wait for that during an eviction.
-func (f *fileSystem) writeMappedPages(in *fuse.WriteIn, data []byte) fuse.Status {
-	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
+func (c *pageCache) writeMappedPages(file *node, opened *openHandle, offset uint64, data []byte) fuse.Status {
 	w := &writeback{
-		file: file, firstBlock: in.Offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}),
-		shrinks:     slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) }),
-		exposedSize: file.kernel.getMaxExposedSize(),
+		file: file, firstBlock: offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}),
+		shrinks: slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) }),
+		pages:   c.mappings.findPages(file.id), // The release of the mapping's handle waits for w.
 	}
-	f.stores.startCommit(w, func(ctx context.Context) error {
-		defer f.activity.recordRequest(opcodeWrite, file)
-		err := f.commitWriteback(ctx, opened, w)
+	c.stores.startCommit(w, func(ctx context.Context) error {
+		defer c.activity.recordRequest(opcodeWrite, file)
+		err := c.commitWriteback(ctx, opened, w)
 		if err != nil && ctx.Err() == nil {
-			f.logger.Error("stores into a mapping were lost", "file", file.id, "error", err)
+			c.logger.Error("stores into a mapping were lost", "file", file.id, "error", err)
 			// The kernel returns this error without a request, so the mount cannot know whether a program gets it.
-			f.volume.RecordUnreportedLoss(fmt.Errorf("stores into a mapping of file %v: %w", file.id, err))
+			c.volume.RecordUnreportedLoss(fmt.Errorf("stores into a mapping of file %v: %w", file.id, err))
+			c.mappings.poisonFile(file.id, nil)
 			// The mapping must not keep showing the stores. Dropping its pages waits for the reply.
-			go f.synchronizeFile(file)
+			go c.kernel.InodeNotify(file.nodeID, 0, 0)
 		}
 		return err
 	})
 	for {
 		isEvicting, changed := file.pages.watchEviction()
-		if (isEvicting || f.lifetime.Err() != nil) && f.stores.deferCommit(w) {
+		if (isEvicting || c.lifetime.Err() != nil) && c.stores.deferCommit(w) {
 			return fuse.OK
 		}
 		select {
 		case <-changed:
-		case <-f.lifetime.Done():
+		case <-c.lifetime.Done():
 		case <-w.finished:
 			if w.err != nil {
 				return fuse.Status(getErrno(w.err))
@@ -106,7 +106,7 @@ func (f *fileSystem) writeMappedPages(in *fuse.WriteIn, data []byte) fuse.Status
 	}
 }
 
-func (f *fileSystem) commitWriteback(ctx context.Context, opened *openHandle, w *writeback) error {
+func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *writeback) error {
 	releaseEndLease(w.file.endLease.Swap(nil))
 	ctx = lock.WithScope(ctx, dependOnEveryLock)  // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
@@ -115,7 +115,7 @@ func (f *fileSystem) commitWriteback(ctx context.Context, opened *openHandle, w 
 	ctx = opened.file.WithWriteHistory(ctx)
 	firstBlock := w.firstBlock
 	for part := range slices.Chunk(w.data, content.MaxBatchLength*format.BlockSize) {
-		if err := f.commitStores(ctx, w, firstBlock, part); err != nil {
+		if err := c.commitStores(ctx, w, firstBlock, part); err != nil {
 			return err
 		}
 		firstBlock += content.MaxBatchLength
@@ -123,28 +123,27 @@ func (f *fileSystem) commitWriteback(ctx context.Context, opened *openHandle, w 
 	return nil
 }
 
-func (f *fileSystem) commitStores(ctx context.Context, w *writeback, firstBlock uint64, data []byte) error {
-	file, shrinks, exposedSize := w.file, w.shrinks, w.exposedSize
-	pages := f.mappings.findPages(file.id) // The release of the mapping's handle waits for w.
+func (c *pageCache) commitStores(ctx context.Context, w *writeback, firstBlock uint64, data []byte) error {
+	if w.pages.isPoisoned.Load() {
+		return errPoisoned
+	}
 	var blocks []dirtyBlock
+	var sinceGeneration uint64 = math.MaxUint64
 	for part := range slices.Chunk(data, format.BlockSize) {
 		index := firstBlock + uint64(len(blocks))
-		found, original, ok := pages.getBaseline(index)
-		if !ok {
-			return fmt.Errorf("the kernel wrote back block %d without having read it", index)
+		found, original, _ := w.pages.getBaseline(index)
+		if found.generation == 0 {
+			return fmt.Errorf("block %d was cached for loads only; open or lock the file before a store", index)
 		}
-		if found.cutOffset > 0 { // No program has seen the file extend past exposedSize, so zeros there are the kernel's.
-			exposedOffset := exposedSize - min(exposedSize, index*format.BlockSize)
-			found.intactSize = max(found.cutOffset, uint16(min(uint64(found.intactSize), exposedOffset)))
-		}
-		for _, shrink := range shrinks {
+		sinceGeneration = min(sinceGeneration, found.generation)
+		for _, shrink := range w.shrinks {
 			found.cutOffset = lowerCutOffset(found.cutOffset, index, shrink.size)
 		}
 		blocks = append(blocks, dirtyBlock{found, original, part})
 	}
-	err := f.volume.EditBlocks(ctx, file.id, firstBlock, len(blocks), func(index uint64, current []byte) error {
+	err := c.volume.EditBlocks(ctx, w.file.id, firstBlock, len(blocks), sinceGeneration, func(index uint64, current []byte) error {
 		if !blocks[index-firstBlock].mergeStores(current) {
-			return errcode.New(errcode.Conflict, "stores into mapped block %d conflict with a change that the mapping has not seen", index)
+			return errcode.New(errcode.Conflict, "stores into mapped block %d cannot be told from a concurrent change of its page", index)
 		}
 		return nil
 	})
@@ -152,18 +151,7 @@ func (f *fileSystem) commitStores(ctx context.Context, w *writeback, firstBlock 
 		return err
 	}
 	for index, block := range blocks {
-		pages.setBaseline(firstBlock+uint64(index), block.getNextBaseline(), len(block.data), 0)
+		w.pages.setBaseline(firstBlock+uint64(index), block.getNextBaseline(), baseline{generation: block.generation, intactSize: uint16(len(block.data))})
 	}
 	return nil
-}
-
-// recordCachedRead precedes the reply to a read of requestSize bytes into the page cache.
-func (f *fileSystem) recordCachedRead(ctx context.Context, file *node, offset uint64, requestSize int, data []byte) {
-	if pages := f.mappings.findPages(file.id); pages != nil {
-		pages.recordRead(offset, requestSize, data, f.limitToKernelSize(ctx, file, offset+uint64(len(data))))
-		pages.limitBaselines(maxBaselines, func() {
-			f.synchronizeFile(file)
-			_ = f.stores.waitForFile(f.stores.lifetime, file.id) // The commits end with the same context.
-		})
-	}
 }

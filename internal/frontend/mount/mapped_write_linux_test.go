@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -29,8 +30,9 @@ func TestMappedWriteback(t *testing.T) {
 			f.runCase("LargeMapping", testLargeMapping)
 			f.runCase("ZerosAfterTruncate", testStoreOfZerosAfterTruncate)
 			f.runCase("DuringExtension", testWritebackDuringExtension)
-			f.runCase("RacesWithAppends", func(f *fixture) { testWritebackRaces(f, false) })
-			f.runCase("RacesWithTruncates", func(f *fixture) { testWritebackRaces(f, true) })
+			f.runCase("RacesWithAppends", func(f *fixture) { testWritebackRaces(f, f.onA, false) })
+			f.runCase("RacesWithOwnAppends", func(f *fixture) { testWritebackRaces(f, f.onB, false) })
+			f.runCase("RacesWithTruncates", func(f *fixture) { testWritebackRaces(f, f.onA, true) })
 		})
 	}
 }
@@ -40,6 +42,49 @@ func (f *fixture) mapOnB(contents string, mappingSize int) (*os.File, []byte) {
 	f.writeFile(f.onA("file"), contents)
 	file := f.openFile(f.onB("file"), os.O_RDWR)
 	return file, f.mapShared(file, mappingSize)
+}
+
+// mapReadOnlyOnB is mapOnB with PROT_READ. The descriptor still has O_RDWR.
+func (f *fixture) mapReadOnlyOnB(contents string, mappingSize int) (*os.File, []byte) {
+	file, mapping := f.mapOnB(contents, mappingSize)
+	require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ))
+	return file, mapping
+}
+
+var errBus = errors.New("SIGBUS in a mapping")
+
+// catchFault returns errBus if access ends with a fault.
+func catchFault(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		cause := recover()
+		if _, isFault := cause.(interface{ Addr() uintptr }); isFault {
+			err = errBus
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return access()
+}
+
+func isRefusedStore(err error) bool { return errors.Is(err, errBus) || errors.Is(err, syscall.EIO) }
+
+func storeAndSync(mapping []byte, offset int, data string) error {
+	return catchFault(func() error {
+		copy(mapping[offset:], data)
+		return unix.Msync(mapping, unix.MS_SYNC)
+	})
+}
+
+// requireStoreOrRefusal stores data into "file", which has the contents before. The store is either committed, or fails and changes nothing.
+func (f *fixture) requireStoreOrRefusal(mapping []byte, offset int, data, before string) {
+	f.Helper()
+	expected := []byte(before)
+	if err := storeAndSync(mapping, offset, data); !isRefusedStore(err) {
+		require.NoError(f, err)
+		copy(expected[offset:], data)
+	}
+	require.Equal(f, string(expected), readFile(f.T, f.onA("file")))
 }
 
 func testWritebackNeverExtends(f *fixture) {
@@ -105,18 +150,20 @@ func testStoreOfZerosAfterTruncate(f *fixture) {
 	}
 }
 
-// testWritebackDuringExtension reads a page with a record past the kernel's size. The writeback zeroes that record
-// in the page, waits for the truncate, and is then sent with the new size.
+// testWritebackDuringExtension asks for a page with a record past the kernel's size. A writeback would zero that record
+// in the page, wait for the truncate, and then be sent with the new size.
 func testWritebackDuringExtension(f *fixture) {
 	allowLoss(f.T, lostStores)
 	for round := range time.Duration(40) {
 		b, mapping := f.mapOnB("header,", 7)
 		f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
-		mapping[0] = 'H'
+		expected := "Header,record"
+		if catchFault(func() error { mapping[0] = 'H'; return nil }) != nil {
+			expected = "header,record"
+		}
 		var extension errgroup.Group
 		extension.Go(func() error { return b.Truncate(20) })
 		time.Sleep(round * 50 * time.Microsecond)
-		expected := "Header,record"
 		if err := unix.Msync(mapping, unix.MS_SYNC); err != nil {
 			require.ErrorIs(f, err, syscall.EIO)
 			expected = "header,record"
@@ -143,36 +190,30 @@ func testLargeMapping(f *fixture) {
 	f.requireContents("file", "B..."+repeatByte(0, 1<<16-4)+"AB")
 }
 
-// testWritebackRaces updates the mapped header of a log that another mount appends to. After a truncate it appends
-// the same bytes again, so that they do not show as a conflict.
-func testWritebackRaces(f *fixture, isTruncated bool) {
+// testWritebackRaces updates the mapped header of a log. After a truncate it appends the same bytes again.
+// Only another mount's changes may make a store fail.
+func testWritebackRaces(f *fixture, getAppenderPath func(string) string, isTruncated bool) {
 	const roundCount, recordCount = 30, 20
-	if isTruncated {
-		allowLoss(f.T, lostStores)
-	}
+	allowLoss(f.T, lostStores)
 	var records string
 	b, mapping := f.mapOnB(repeatByte(0, 8), 4096)
-	a := f.openFile(f.onA("file"), os.O_RDWR|os.O_APPEND)
+	a := f.openFile(getAppenderPath("file"), os.O_RDWR|os.O_APPEND)
 	var isDone atomic.Bool
 	var counter uint64
 	var workers errgroup.Group
 	statFile := func() error { return unix.Fstat(int(b.Fd()), new(unix.Stat_t)) }
-	syncMapping := func() error {
-		// A writeback that overlaps the truncate may be refused.
-		if err := unix.Msync(mapping, unix.MS_SYNC); !isTruncated || !errors.Is(err, syscall.EIO) {
-			return err
-		}
-		return nil
-	}
 	for _, step := range []func() error{
 		statFile, statFile,
 		func() error { _, err := unix.Seek(int(b.Fd()), 0, unix.SEEK_END); return err },
-		syncMapping,
+		func() error { return unix.Msync(mapping, unix.MS_SYNC) },
 		func() error { counter++; binary.LittleEndian.PutUint64(mapping, counter); return nil },
 	} {
 		workers.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
-				err = step()
+				if err = catchFault(step); isRefusedStore(err) && a.Name() != b.Name() {
+					err = nil
+					time.Sleep(time.Millisecond)
+				}
 			}
 			return err
 		})
@@ -188,16 +229,17 @@ func testWritebackRaces(f *fixture, isTruncated bool) {
 		for range recordCount {
 			f.writeString(a, "record\n")
 		}
-		require.Equal(f, records, readFile(f.T, f.onA("file"))[8:])
+		require.Equal(f, records, readFile(f.T, a.Name())[8:])
 	}
 	require.NoError(f, stopWorkers())
-	require.NoError(f, syncMapping())
-	if isTruncated {
-		require.NoError(f, unix.Flock(int(b.Fd()), unix.LOCK_EX))
-		binary.LittleEndian.PutUint64(mapping, counter)
+	header := string(binary.LittleEndian.AppendUint64(nil, counter))
+	if a.Name() == b.Name() {
+		require.NoError(f, errors.Join(unix.Msync(mapping, unix.MS_SYNC), a.Sync()))
+		f.requireContents("file", header+records)
+		return
 	}
-	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
-	f.requireContents("file", string(binary.LittleEndian.AppendUint64(nil, counter))+records)
+	require.NoError(f, unix.Flock(int(b.Fd()), unix.LOCK_EX))
+	f.requireStoreOrRefusal(mapping, 0, header, readFile(f.T, f.onA("file"))[:8]+records)
 }
 
 // The mount has neither a copy of the stale page nor a cached block with its contents, so it cannot tell the store from

@@ -31,9 +31,9 @@ func (d *fuseDevice) applyLockCommand(command int, lock *unix.Flock_t) error {
 }
 
 // updateMappingNotice is called with mappingTable.mutex held.
-func (f *fileSystem) updateMappingNotice(isSet bool) {
-	if err := f.prober.device.setMappingNotice(f.prober.connectionID.Load(), isSet); err != nil {
-		f.logger.Warn("locking /dev/fuse failed, so a read from another mount into a mapping can be lost", "error", err)
+func (c *pageCache) updateMappingNotice(isSet bool) {
+	if err := c.prober.device.setMappingNotice(c.prober.connectionID.Load(), isSet); err != nil {
+		c.logger.Warn("locking /dev/fuse failed, so a read from another mount into a mapping can be lost", "error", err)
 	}
 }
 

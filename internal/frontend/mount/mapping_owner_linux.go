@@ -1,20 +1,17 @@
 package mount
 
 // Programs use a shared mapping as shared memory, and the kernel reports no store into a cached page. So among the
-// mounts that have a file open with O_RDWR, only its owner has cached pages. It writes them back and drops them when
-// another mount asks for the file (journal/bugs/known33-shared-memory.md).
+// mounts that have a file open with O_RDWR, only its owner has cached pages. An ownership lasts for one read lease.
+//
+// The ownership of a mount that stops passes on without its stores, so a mutex in the mapping can get a second holder.
+// Each process that may store therefore also holds a fence, which is a lock whose loss stops its changes as that of a flock does.
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
-	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/lock"
@@ -28,126 +25,34 @@ const (
 	ownershipPurpose = "mapping owner"
 	queueOffset      = 0
 	ownerOffset      = 1
+	fencePurpose     = "mapping fence"
 )
 
+// The owner polls for a request at a quarter of the age of its ownership, within these bounds.
 const (
-	// The owner polls for a request at a quarter of the age of its ownership, within these bounds.
 	minOwnerPollInterval = 10 * time.Millisecond
 	maxOwnerPollInterval = time.Second
-	// blockedDropDelay is how long a READ waits for an invalidation that may be waiting for that READ.
-	blockedDropDelay = 20 * time.Millisecond
-	// saturatedWaitTimeout ends a deadlock: waiting READs can take all fileSystem.transferSlots, which writeback needs.
-	saturatedWaitTimeout = time.Minute
 )
 
-// errDeferredReadAhead keeps read-ahead from waiting, because it can have locked pages whose READ has not arrived, and an
-// invalidation would wait for those. The kernel then reads the faulting page alone.
-const errDeferredReadAhead = errnoError(syscall.EAGAIN)
-
-type pageRange struct{ offset, size int64 }
-
-func (r pageRange) overlaps(other pageRange) bool {
-	return r.offset < other.offset+other.size && other.offset < r.offset+r.size
-}
-
-// ownership is one period in which this mount asks for, has and gives up a file's pages.
+// ownership is one period in which only this mount has a file's pages.
 type ownership struct {
-	locks     *lock.Manager
-	tableID   format.FileID
-	lockOwner uint64
-	// contended is closed if the acquisition has to wait, and acquired when it has ended with acquireErr.
-	contended, acquired, ended chan struct{}
-	acquireErr                 error
+	locks, fenceLocks *lock.Manager
+	tableID, fenceID  format.FileID
+	lockOwner         uint64
 
-	mutex      sync.Mutex
-	isYielding bool
-	// firstReadEnded lets a fault end before its page is dropped, however slow the read is. It is nil until that READ.
-	firstReadEnded chan struct{}
-	// cached has the range of each READ whose pages may be cached, except for dropping.
-	cached   map[pageRange]bool
-	dropping pageRange
+	// mutex is held during each change of a fence.
+	mutex sync.Mutex
+	// fences tells whether the fence of each handle that has requested one is held. It is nil after the release.
+	fences map[uint64]bool
 }
 
-// acquirePages precedes a READ into the page cache. If it succeeds, the caller calls endRead afterwards.
-func (f *fileSystem) acquirePages(ctx context.Context, file *node, in *fuse.ReadIn) (endRead func(), err error) {
-	requested := pageRange{int64(in.Offset), int64(in.Size)}
-	for endRead == nil && err == nil {
-		pages := f.mappings.findPages(file.id)
-		if pages == nil {
-			return func() {}, nil
-		}
-		waitContext, cancel := context.WithTimeout(ctx, saturatedWaitTimeout)
-		f.mappings.waitingReadCount.Add(1)
-		endRead, err = f.startOwnership(file, pages).waitForAdmission(waitContext, requested)
-		if waitingCount := f.mappings.waitingReadCount.Add(-1) + 1; endRead == nil && waitContext.Err() != nil {
-			if err = ctx.Err(); waitingCount >= maxRequestMemory/maxRequestSize {
-				err = fmt.Errorf("%d reads of mapped pages wait for their files: %w", waitingCount, waitContext.Err())
-			}
-		}
-		cancel()
-	}
-	return endRead, err
-}
-
-// startOwnership returns the current ownership of a file, or starts one.
-func (f *fileSystem) startOwnership(file *node, pages *mappedPages) *ownership {
-	pages.mutex.Lock()
-	defer pages.mutex.Unlock()
-	if pages.ownership != nil {
-		return pages.ownership
-	}
+// acquireOwnership must be followed by releaseOwnership even if it fails, since it can have applied.
+func (c *pageCache) acquireOwnership(id format.FileID) (*ownership, error) {
 	o := &ownership{
-		locks: f.volume.NewAuxiliaryManager(), tableID: lock.DeriveID(file.id, ownershipPurpose), lockOwner: rand.Uint64(), cached: map[pageRange]bool{},
-		contended: make(chan struct{}), acquired: make(chan struct{}), ended: make(chan struct{}),
+		locks: c.volume.NewAuxiliaryManager(), tableID: lock.DeriveID(id, ownershipPurpose), lockOwner: rand.Uint64(),
+		fenceLocks: c.volume.Manager, fenceID: lock.DeriveID(id, fencePurpose), fences: map[uint64]bool{},
 	}
-	ctx, cancel := context.WithCancel(f.lifetime)
-	pages.ownership, pages.cancelOwnership = o, cancel
-	go func() {
-		defer close(o.ended)
-		defer cancel()
-		f.runOwnership(ctx, file, o)
-		pages.mutex.Lock()
-		defer pages.mutex.Unlock()
-		pages.ownership = nil
-	}()
-	return o
-}
-
-// runOwnership ends early if ctx does, which means that the file can no longer have a writable mapping.
-func (f *fileSystem) runOwnership(ctx context.Context, file *node, o *ownership) {
-	// A failed acquisition can have applied, and a release that times out continues in the background.
-	defer func() {
-		_, _ = o.locks.SetLock(f.lifetime, o.tableID, lock.Lock{Last: lock.MaxOffset, Owner: o.lockOwner})
-	}()
-	err := o.acquireLock(ctx)
-	if ctx.Err() != nil {
-		return
-	}
-	o.acquireErr = err
-	file.pages.workingSet.beginTurn()
-	if close(o.acquired); err != nil || o.waitForRequest(ctx) != nil {
-		return
-	}
-	file.pages.workingSet.finishTurn(ctx, func() bool { return true })
-	f.dropOwnedPages(ctx, file, o)
-	_ = f.stores.waitForAll(f.lifetime) // No lock is released after that context has ended.
-	_ = f.volume.SyncAll(f.lifetime)    // A mutex in the mapping can guard other files. Their handles report a failed commit.
-}
-
-// dropOwnedPages does not wait for an invalidation once ctx has ended. After another open, the page can be locked by a READ
-// of the next ownership, which waits for the lock of o (journal/bugs/chaos2-sendfile-hangs.md).
-func (f *fileSystem) dropOwnedPages(ctx context.Context, file *node, o *ownership) {
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		for dropped, ok := o.beginNextDrop(); ok && ctx.Err() == nil; dropped, ok = o.beginNextDrop() {
-			f.kernel.InodeNotify(file.nodeID, dropped.offset, dropped.size)
-		}
-	}()
-	select {
-	case <-finished:
-	case <-ctx.Done():
-	}
+	return o, o.acquireLock(c.lifetime)
 }
 
 func (o *ownership) newLock(mode lock.Mode, offset int64) lock.Lock {
@@ -159,7 +64,6 @@ func (o *ownership) acquireLock(ctx context.Context) error {
 	if conflict, err := o.locks.SetLock(ctx, o.tableID, changes...); conflict == nil {
 		return err
 	}
-	close(o.contended)
 	if err := waitAndSetLock(ctx, ctx, o.locks, o.tableID, changes[0]); err != nil {
 		return err
 	}
@@ -192,83 +96,43 @@ func (o *ownership) waitForRequest(ctx context.Context) error {
 			return err
 		}
 		if conflict, err := o.locks.TestLock(ctx, o.tableID, o.newLock(lock.Exclusive, queueOffset)); conflict != nil || errors.Is(err, errcode.LockLost) {
-			break
+			return nil
 		}
-	}
-	o.mutex.Lock()
-	firstReadEnded := o.firstReadEnded
-	o.mutex.Unlock()
-	if firstReadEnded != nil {
-		<-firstReadEnded
-	}
-	return periodic.Sleep(ctx, minOwnerPollInterval)
-}
-
-// waitForAdmission returns neither endRead nor an error if o or ctx has ended.
-func (o *ownership) waitForAdmission(ctx context.Context, requested pageRange) (endRead func(), err error) {
-	isReadAhead := requested.size > int64(os.Getpagesize())
-	contended := o.contended
-	if !isReadAhead || isClosed(o.acquired) {
-		contended = nil
-	}
-	select {
-	case <-o.acquired:
-	case <-contended:
-		return nil, errDeferredReadAhead
-	case <-o.ended:
-		return nil, nil
-	case <-ctx.Done():
-		return nil, nil
-	}
-	for hasWaited := false; o.acquireErr == nil; hasWaited = true {
-		if endRead := o.admitRead(requested, hasWaited); endRead != nil {
-			return endRead, nil
-		} else if isReadAhead {
-			return nil, errDeferredReadAhead
-		}
-		select {
-		case <-time.After(blockedDropDelay):
-		case <-o.ended:
-			return nil, nil
-		case <-ctx.Done():
-			return nil, nil
-		}
-	}
-	return nil, o.acquireErr
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
 	}
 }
 
-// admitRead returns nil if the READ must wait for the next ownership. One that can block the invalidation in progress
-// is admitted, and its pages are dropped again.
-func (o *ownership) admitRead(requested pageRange, hasWaited bool) (endRead func()) {
+// acquireFence precedes the reply to a READ for a writable mapping of opened. After the release, no READ is admitted.
+func (o *ownership) acquireFence(ctx context.Context, handleID uint64, opened *openHandle) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.isYielding && (!hasWaited || !requested.overlaps(o.dropping)) {
+	if o.fences == nil || o.fences[handleID] {
 		return nil
 	}
-	if o.cached[requested] = true; o.firstReadEnded != nil {
-		return func() {}
-	}
-	o.firstReadEnded = make(chan struct{})
-	return func() { close(o.firstReadEnded) }
+	holder, _ := readProcess(uint32(readStatusField(opened.openerID, "Tgid", 10)))
+	fence := lock.Lock{Mode: lock.Shared, ExcludesOtherClients: true, Owner: handleID, ProcessID: holder.id, ProcessStartTime: holder.startTime}
+	err := waitAndSetLock(ctx, ctx, o.fenceLocks, o.fenceID, fence)
+	o.fences[handleID] = err == nil
+	return err
 }
 
-// beginNextDrop stops admitting READs. It reports false once no page is cached.
-func (o *ownership) beginNextDrop() (dropped pageRange, ok bool) {
+// releaseOwnership follows the eviction of the file's pages. Lost fences poison the file, and are kept until that ends.
+// A release that times out continues in the background.
+func (c *pageCache) releaseOwnership(file *node, o *ownership) {
+	_ = c.stores.waitForAll(c.lifetime) // No lock is released after that context has ended.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isYielding, o.dropping = true, pageRange{}
-	for o.dropping = range o.cached {
-		delete(o.cached, o.dropping)
-		return o.dropping, true
+	var unlocks []lock.Lock
+	for handleID := range o.fences {
+		unlocks = append(unlocks, lock.Lock{Owner: handleID})
 	}
-	return o.dropping, false
+	if o.fences = nil; len(unlocks) > 0 {
+		if file.pages.hasReaders() {
+			_ = c.volume.SyncAll(c.lifetime) // A mutex in the mapping can guard other files. Their handles report a failed commit.
+		}
+		releaseFences := func() { _, _ = o.fenceLocks.SetLock(c.lifetime, o.fenceID, unlocks...) }
+		if err := o.fenceLocks.CheckLocks(c.lifetime, o.fenceID); !errors.Is(err, errcode.LockLost) || !c.mappings.poisonFile(file.id, releaseFences) {
+			releaseFences()
+		}
+	}
+	_, _ = o.locks.SetLock(c.lifetime, o.tableID, lock.Lock{Last: lock.MaxOffset, Owner: o.lockOwner})
 }

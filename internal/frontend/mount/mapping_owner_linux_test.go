@@ -15,7 +15,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The test is not parallel, because a goroutine that waits in a page fault delays every other at a garbage collection.
@@ -99,22 +98,39 @@ func testLMDBLockFileBelongsToOneMount(f *fixture) {
 	}
 }
 
-func TestMappingPassesOnFromPausedMount(t *testing.T) {
-	t.Parallel()
-	allowLoss(t, lostStores) // known33-shared
+// The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
+func TestLossOfMappingFencesItsProcess(t *testing.T) {
+	allowLoss(t, lostStores)
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
-	a, b := f.mapOnBothMounts(8)
+	f.writeFile(f.onA("memory"), repeatByte(0, 8))
+	fileA, fileB := f.openOnBothMounts("memory")
+	a, err := unix.Mmap(int(fileA.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	b := f.mapShared(fileB, 8)
 	require.True(t, getWord(a, 4).CompareAndSwap(0, 1))
 
-	require.NoError(t, paused.command.Process.Signal(syscall.SIGSTOP))
-	err := unix.Mlock(b) // Unlike a load, this waits in a system call.
-	require.NoError(t, paused.command.Process.Signal(syscall.SIGCONT))
-	require.NoError(t, err)
-	hasSecondHolder := getWord(b, 4).CompareAndSwap(0, 1) // A forked process can have written the first store back.
-	knownbug.ExpectIntermittentFailure(t, "known33-shared", func(t require.TestingT) { require.False(t, hasSecondHolder) })
-	getWord(b, 0).Store(1)
-	waitUntil(t, "the first mount shows the store", func() bool { return getWord(a, 0).Load() == 1 })
-	f.writeFile(f.onA("unrelated"), "contents")
+	f.runWhileStopped(paused.command.Process.Pid, func() { require.NoError(t, unix.Mlock(b)) }) // Unlike a load, this waits in a system call.
+	require.NoError(t, storeAndSync(b, 4, "B"))
+	require.ErrorIs(t, os.WriteFile(f.onA("guarded"), nil, 0o644), syscall.ENOLCK)
+	require.Error(t, unix.Msync(a, unix.MS_SYNC))
+	require.ErrorIs(t, storeAndSync(a, 4, "A"), errBus)
+	require.ErrorIs(t, os.WriteFile(f.onA("guarded"), nil, 0o644), syscall.ENOLCK)
+	f.requireContents("memory", "\x00\x00\x00\x00B\x00\x00\x00")
+
+	require.NoError(t, unix.Munmap(a))
+	_ = fileA.Close() // It can report the loss again.
+	waitUntil(t, "the fence has ended", func() bool { return os.WriteFile(f.onA("guarded"), nil, 0o644) == nil })
+}
+
+func TestMappingOutlastsSessionIfNoOtherMountStores(t *testing.T) {
+	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
+	paused := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: paused.path}
+	_, mapping := f.mapOnB("..", 2)
+	mapping[0] = '1'
+	f.runWhileStopped(paused.command.Process.Pid, func() { time.Sleep(10 * time.Second) })
+	require.NoError(t, storeAndSync(mapping, 1, "2"))
+	f.requireContents("file", "12")
 }

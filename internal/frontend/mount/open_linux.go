@@ -23,10 +23,11 @@ func isOpenForWriting(flags uint32) bool {
 func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, isOpenForWriting(flags))
 	isReadWrite := flags&syscall.O_ACCMODE == syscall.O_RDWR
+	opened := &openHandle{fileID: id, isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}
 	if isReadWrite {
-		f.mappings.addHandle(id)
+		f.cache.mappings.addHandle(opened)
 	}
-	return fuse.OpenOut{Fh: f.handles.add(&openHandle{fileID: id, isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(opened), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.
@@ -173,7 +174,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		} else if err != nil && !mayDropFlushResult(in.Pid) {
 			opened.file.RecordFlushError()
 		}
-		return cmp.Or(err, opened.checkDeferredStores(file, false))
+		return cmp.Or(err, f.cache.checkDeferredStores(opened, false))
 	})
 }
 
@@ -181,15 +182,15 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
-	_ = f.stores.waitForFile(f.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
-	if opened.displacedSize.Load() != 0 {                // A write through this handle has got EINTR.
+	_ = f.cache.stores.waitForFile(f.cache.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
+	if opened.displacedSize.Load() != 0 {                            // A write through this handle has got EINTR.
 		releaseEndLease(file.endLease.Swap(nil))
 	}
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}
 	if f.handles.get(in.Fh).isReadWrite {
-		f.mappings.removeHandle(f.nodes.get(in.NodeId).id)
+		f.cache.mappings.removeHandle(opened)
 	}
 	f.releaseAbandonedReads(f.handles.get(in.Fh))
 	f.releaseHandleLocks(in)

@@ -7,11 +7,10 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/blindfs/blindfs/internal/client/readlease"
 )
 
 // refetchDelay is how long a fetched READ waits for a renewal. The next fetch then reports what prevents one.
@@ -25,12 +24,28 @@ type pageRead struct {
 	isSplice bool
 	// isWritable is set likewise if they may be the destination of direct I/O, which an eviction would discard.
 	isWritable bool
+	// needsOwnership is set likewise if a mapping may store into them.
+	needsOwnership bool
 	// pinCount is the number of leases that were acquired while it was pending.
 	pinCount int
 	// err is the failure to acquire one.
 	err error
 	// leaseEndTime is the time of readBootClock until which the lease had been renewed at the admission.
 	leaseEndTime time.Duration
+}
+
+func (r *pageRead) isReadAhead() bool { return r.end-r.start > uint64(os.Getpagesize()) }
+
+// errDeferredReadAhead makes the kernel read the faulting page alone.
+const errDeferredReadAhead = errnoError(syscall.EAGAIN)
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }
 
 // signal wakes the waiters for a state that a mutex guards. The zero value is ready for use.
@@ -55,9 +70,9 @@ type pageGate struct {
 	workingSet workingSet
 
 	mutex sync.Mutex
-	// hasWorker is set while fileSystem.runPageLeases runs.
+	// hasWorker is set while pageCache.runPageLeases runs.
 	hasWorker bool
-	pin       *readlease.Pin
+	pin       *pagePin
 	// epoch rises with each event that outdates what has been fetched.
 	epoch uint64
 	// pendingReads are sorted by start.
@@ -91,7 +106,7 @@ func (g *pageGate) addRead(in *fuse.ReadIn) *pageRead {
 	return read
 }
 
-// requestPin reports whether the caller must start fileSystem.runPageLeases.
+// requestPin reports whether the caller must start pageCache.runPageLeases.
 func (g *pageGate) requestPin(read *pageRead) (needsWorker bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -149,22 +164,29 @@ func (g *pageGate) waitForPendingReads(timeout time.Duration) {
 	}
 }
 
-// waitForPin returns the epoch for a fetch that starts afterwards.
-func (g *pageGate) waitForPin(ctx context.Context, read *pageRead) (epoch uint64, err error) {
+// waitForPin returns the pin and the epoch for a fetch that starts afterwards. A read-ahead does not wait for the end of a
+// pin that it cannot use: it can have locked pages whose READ has not arrived, and the eviction would wait for those.
+func (g *pageGate) waitForPin(ctx context.Context, read *pageRead) (pin *pagePin, epoch uint64, err error) {
 	for ctx.Err() == nil {
 		g.mutex.Lock()
 		isOpen, changed := g.pin != nil && !g.isEvicting && g.holdCount == 0, g.stateChanged.subscribe()
-		epoch, err = g.epoch, read.err
+		pin, epoch, err = g.pin, g.epoch, read.err
 		g.mutex.Unlock()
+		if pin != nil && pin.ownership == nil && read.needsOwnership {
+			if isOpen = false; read.isReadAhead() {
+				err = errDeferredReadAhead
+			}
+			g.requestEnd(pin)
+		}
 		if isOpen || err != nil {
-			return epoch, err
+			return pin, epoch, err
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
-	return 0, ctx.Err()
+	return nil, 0, ctx.Err()
 }
 
 // admitRead waits until what was fetched in epoch may be the reply. It reports false if the fetch must be repeated.
@@ -210,11 +232,26 @@ func (g *pageGate) canAdmitReads() bool {
 }
 
 // needsPin reports whether a READ waits for a lease. Otherwise the worker must end.
-func (g *pageGate) needsPin() bool {
+func (g *pageGate) needsPin() (needsPin, needsOwnership bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.hasWorker = slices.ContainsFunc(g.pendingReads, func(read *pageRead) bool { return read.needsPin && read.err == nil })
-	return g.hasWorker
+	return g.hasWorker, slices.ContainsFunc(g.pendingReads, func(read *pageRead) bool { return read.needsPin && read.needsOwnership })
+}
+
+// requestEnd ends pin as a recall does.
+func (g *pageGate) requestEnd(pin *pagePin) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !pin.isEndRequested.Swap(true) {
+		g.readsChanged.notifyWaiters()
+	}
+}
+
+func (g *pageGate) hasReaders() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.readers) > 0
 }
 
 func (g *pageGate) failReads(err error) {
@@ -227,7 +264,7 @@ func (g *pageGate) failReads(err error) {
 }
 
 // setPin returns the pending READs. pin is nil before a release.
-func (g *pageGate) setPin(pin *readlease.Pin) []*pageRead {
+func (g *pageGate) setPin(pin *pagePin) []*pageRead {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pin, g.epoch = pin, g.epoch+1
@@ -251,13 +288,6 @@ func (g *pageGate) getIdleDelay() (time.Duration, <-chan struct{}) {
 		delay = time.Until(g.idleTime)
 	}
 	return delay, g.readsChanged.subscribe()
-}
-
-// isEmpty reports whether no cached page has contents. Those of pending READs have none yet.
-func (g *pageGate) isEmpty() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return !g.hasPages
 }
 
 func (g *pageGate) getAdmissionTime() time.Time {

@@ -3,16 +3,18 @@ package mount
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/readlease"
 )
 
 // The kernel uses a cached page without a request. So it has pages of a file only while the mount pins a read lease on
-// the file, and they are evicted before that lease is released or runs out (journal/bugs/known18-stale-mappings.md).
+// the file, and they are evicted before that lease is released or runs out.
 
 const (
 	// evictionMargin is the remaining time of a lease at which the eviction starts.
@@ -36,16 +38,33 @@ const (
 	truncateArrivalTimeout = 250 * time.Millisecond
 )
 
+// pagePin is the pin under which the kernel has pages of a file.
+type pagePin struct {
+	*readlease.Pin
+	// ownership is nil if no store into those pages can be committed.
+	ownership *ownership
+	// firstState is the file's state before the first READ that has needed the ownership.
+	firstState     atomic.Pointer[content.Info]
+	isEndRequested atomic.Bool
+}
+
+// GetStatus counts pageGate.requestEnd as a recall.
+func (p *pagePin) GetStatus() readlease.PinStatus {
+	status := p.Pin.GetStatus()
+	status.IsEnding = status.IsEnding || p.isEndRequested.Load()
+	return status
+}
+
 // readUnderLease calls fetch for a READ into the page cache, until its result can be the reply.
-func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageRead, fetch func() error) error {
+func (c *pageCache) readUnderLease(ctx context.Context, file *node, read *pageRead, fetch func(*pagePin) error) error {
 	if file.pages.requestPin(read) {
-		go f.runPageLeases(file)
+		go c.runPageLeases(file)
 	}
 	for {
-		epoch, err := file.pages.waitForPin(ctx, read)
+		pin, epoch, err := file.pages.waitForPin(ctx, read)
 		if err == nil {
 			endRead := file.pages.workingSet.beginRead(read.start)
-			err = fetch()
+			err = fetch(pin)
 			endRead()
 		}
 		if err != nil {
@@ -54,77 +73,103 @@ func (f *fileSystem) readUnderLease(ctx context.Context, file *node, read *pageR
 		if isAdmitted, err := file.pages.admitRead(ctx, read, epoch); err != nil {
 			return err
 		} else if isAdmitted {
-			f.mappings.recordPageRead(file.id)
-			f.watchdog.reportPages(file.nodeID, read.leaseEndTime, read.start, read.end)
+			c.mappings.recordPageRead(file.id)
+			c.watchdog.reportPages(file.nodeID, read.leaseEndTime, read.start, read.end)
 			return nil
 		}
 	}
 }
 
 // runPageLeases acquires one lease after another, until no READ waits for one.
-func (f *fileSystem) runPageLeases(file *node) {
-	for file.pages.needsPin() {
-		_ = f.stores.waitForFile(f.lifetime, file.id) // Their commits would recall the lease. An error recurs below.
-		pin, err := f.volume.PinLease(f.lifetime, file.id)
+func (c *pageCache) runPageLeases(file *node) {
+	for {
+		needsPin, needsOwnership := file.pages.needsPin()
+		if !needsPin {
+			return
+		}
+		recallDelay, err := c.runPageLease(file, needsOwnership)
 		if err != nil {
 			file.pages.failReads(err)
-			continue
 		}
-		f.pagesInUse.RLock()
-		file.pages.workingSet.beginTurn()
-		stopReports := f.watchdog.reportRenewals(file.nodeID, pin)
-		recallDelay := f.usePin(file, pin, file.pages.setPin(pin))
-		stopReports()
-		f.pagesInUse.RUnlock()
-		pin.Release()
-		_ = periodic.Sleep(f.lifetime, recallDelay) // The writers get a turn that is as long. An error recurs above.
+		_ = periodic.Sleep(c.lifetime, recallDelay) // The writers get a turn that is as long. An error recurs above.
 	}
+}
+
+// runPageLease returns the result of usePin.
+func (c *pageCache) runPageLease(file *node, needsOwnership bool) (recallDelay time.Duration, err error) {
+	_ = c.stores.waitForFile(c.lifetime, file.id) // Their commits would recall the lease. An error recurs below.
+	pin := &pagePin{}
+	if needsOwnership {
+		pin.ownership, err = c.acquireOwnership(file.id)
+		defer c.releaseOwnership(file, pin.ownership)
+	}
+	if err == nil {
+		pin.Pin, err = c.volume.PinLease(c.lifetime, file.id)
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer pin.Release()
+	if needsOwnership {
+		ctx, cancel := context.WithCancel(c.lifetime)
+		defer cancel()
+		go func() {
+			if pin.ownership.waitForRequest(ctx) == nil {
+				file.pages.requestEnd(pin)
+			}
+		}()
+	}
+	c.pagesInUse.RLock()
+	defer c.pagesInUse.RUnlock()
+	file.pages.workingSet.beginTurn()
+	defer c.watchdog.reportRenewals(file.nodeID, pin)()
+	return c.usePin(file, pin, file.pages.setPin(pin)), nil
 }
 
 // usePin returns once pin has to end and the pages are evicted. firstReads have waited for it.
 // recallDelay is how long a recall has waited for the end of the turn.
-func (f *fileSystem) usePin(file *node, pin *readlease.Pin, firstReads []*pageRead) (recallDelay time.Duration) {
+func (c *pageCache) usePin(file *node, pin *pagePin, firstReads []*pageRead) (recallDelay time.Duration) {
 	for {
-		status := pin.GetStatus()
 		idleDelay, changed := file.pages.getIdleDelay()
-		if status.IsEnding || idleDelay <= 0 || f.lifetime.Err() != nil {
+		status := pin.GetStatus()
+		if status.IsEnding || idleDelay <= 0 || c.lifetime.Err() != nil {
 			break
 		}
 		delay := status.RemainingTime - evictionMargin
 		if delay <= 0 { // A renewal can restore the lease, and with it the results of the READs in progress.
-			f.evictPages(file, pin, func() {})
+			c.evictPages(file, pin, func() {})
 			delay = idleDelay
 		}
 		select {
 		case <-status.Changed:
 		case <-changed:
 		case <-time.After(min(delay, idleDelay, evictionMargin/4)): // Go's timers do not count a suspension of the machine.
-		case <-f.lifetime.Done():
+		case <-c.lifetime.Done():
 		}
 	}
 	var shift int
 	for _, read := range firstReads {
 		shift = max(shift, min(read.pinCount-1, maxReadTimeoutShift))
 	}
-	f.waitForReads(file, pin, firstReads, minReadTimeout<<shift)
-	recallDelay = file.pages.workingSet.finishTurn(f.lifetime, func() bool {
+	c.waitForReads(file, pin, firstReads, minReadTimeout<<shift)
+	recallDelay = file.pages.workingSet.finishTurn(c.lifetime, func() bool {
 		status := pin.GetStatus()
 		idleDelay, _ := file.pages.getIdleDelay()
 		return status.IsEnding && !status.IsQueued && status.RemainingTime > evictionMargin && idleDelay > 0
 	})
-	f.evictPages(file, pin, func() { file.pages.setPin(nil) })
-	f.waitForEvictedStores(file, pin)
+	c.evictPages(file, pin, func() { file.pages.setPin(nil) })
+	c.waitForEvictedStores(file, pin)
 	return recallDelay
 }
 
 // waitForEvictedStores lets the stores in evicted pages precede a change that recalls pin, unless they wait for it.
 // A pin that a refused commit has left without remaining time still delays that change.
-func (f *fileSystem) waitForEvictedStores(file *node, pin *readlease.Pin) {
-	ctx, cancel := context.WithTimeout(f.lifetime, evictedStoresTimeout)
+func (c *pageCache) waitForEvictedStores(file *node, pin *pagePin) {
+	ctx, cancel := context.WithTimeout(c.lifetime, evictedStoresTimeout)
 	defer cancel()
 	go func() {
 		defer cancel()
-		_ = f.stores.waitForFile(ctx, file.id) // It fails only once ctx has ended.
+		_ = c.stores.waitForFile(ctx, file.id) // It fails only once ctx has ended.
 	}()
 	for status := pin.GetStatus(); ctx.Err() == nil && !status.IsQueued; status = pin.GetStatus() {
 		select {
@@ -135,7 +180,7 @@ func (f *fileSystem) waitForEvictedStores(file *node, pin *readlease.Pin) {
 }
 
 // waitForReads returns once reads have been answered, or after timeout, or when pin has no time to spare.
-func (f *fileSystem) waitForReads(file *node, pin *readlease.Pin, reads []*pageRead, timeout time.Duration) {
+func (c *pageCache) waitForReads(file *node, pin *pagePin, reads []*pageRead, timeout time.Duration) {
 	for deadline := time.Now().Add(timeout); ; {
 		status := pin.GetStatus()
 		pending, changed := file.pages.listReads()
@@ -157,18 +202,18 @@ func (f *fileSystem) waitForReads(file *node, pin *readlease.Pin, reads []*pageR
 
 // evictPages calls finish while the kernel has no page of a file. It waits for no commit, since that can wait for the
 // change that has recalled pin: READs are held back, and the commits of dirty pages are deferred.
-func (f *fileSystem) evictPages(file *node, pin *readlease.Pin, finish func()) {
+func (c *pageCache) evictPages(file *node, pin *pagePin, finish func()) {
 	for {
-		isEvicted := !file.pages.beginEviction() || f.dropUnlockedPages(file, stalledEvictionDelay)
+		isEvicted := !file.pages.beginEviction() || c.dropUnlockedPages(file, stalledEvictionDelay)
 		if isEvicted {
-			f.watchdog.reportEviction(file.nodeID)
+			c.watchdog.reportEviction(file.nodeID)
 			finish()
 		}
 		if file.pages.endEviction(isEvicted); isEvicted {
 			return
 		}
 		reads, _ := file.pages.listReads()
-		f.waitForReads(file, pin, reads, stalledEvictionDelay)
+		c.waitForReads(file, pin, reads, stalledEvictionDelay)
 	}
 }
 
@@ -176,7 +221,7 @@ func (f *fileSystem) evictPages(file *node, pin *readlease.Pin, finish func()) {
 // It reports false if there are such READs and it has not finished after timeout.
 //
 // An invalidation waits for each locked page. One that meets a newer READ is therefore left to wait, and another starts.
-func (f *fileSystem) dropUnlockedPages(file *node, timeout time.Duration) bool {
+func (c *pageCache) dropUnlockedPages(file *node, timeout time.Duration) bool {
 	isDropped, isOver := make(chan struct{}), make(chan struct{})
 	defer close(isOver)
 	timer := time.NewTicker(timeout)
@@ -187,11 +232,11 @@ func (f *fileSystem) dropUnlockedPages(file *node, timeout time.Duration) bool {
 			var offset uint64
 			for _, read := range reads {
 				if read.start > offset {
-					f.kernel.InodeNotify(file.nodeID, int64(offset), int64(read.start-offset))
+					c.kernel.InodeNotify(file.nodeID, int64(offset), int64(read.start-offset))
 				}
 				offset = max(offset, read.end)
 			}
-			f.kernel.InodeNotify(file.nodeID, int64(offset), 0)
+			c.kernel.InodeNotify(file.nodeID, int64(offset), 0)
 			select {
 			case isDropped <- struct{}{}:
 			case <-isOver:
@@ -214,11 +259,11 @@ func (f *fileSystem) dropUnlockedPages(file *node, timeout time.Duration) bool {
 
 // prepareTruncate precedes the reply to the kernel's last request before a program's truncate or write. The kernel zeroes the
 // rest of the new last page, even in a pipe, and no dirty page can be evicted during a truncate. So none may be cached by then.
-func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
+func (c *pageCache) prepareTruncate(file *node, threadID uint32) {
 	if !file.kernel.hasCachedPages.Load() {
 		return
 	}
-	call, isTraced := waitForDataCall(f.lifetime, threadID)
+	call, isTraced := waitForDataCall(c.lifetime, threadID)
 	if isTraced && writeCall(call).isSynchronous() {
 		return
 	}
@@ -226,7 +271,7 @@ func (f *fileSystem) prepareTruncate(file *node, threadID uint32) {
 	release, hasPages := file.pages.holdReads(false)
 	if hasPages {
 		timer := time.AfterFunc(stalledEvictionDelay, release)
-		f.dropUnlockedPages(file, stalledEvictionDelay)
+		c.dropUnlockedPages(file, stalledEvictionDelay)
 		timer.Stop()
 	}
 	if !call.isTruncate() {
@@ -244,11 +289,11 @@ func (c systemCall) isTruncate() bool {
 }
 
 // isTruncatingCachedFile reports whether file can have cached pages, and the caller of its current request is known to truncate it.
-func (f *fileSystem) isTruncatingCachedFile(file *node, threadID uint32) bool {
+func (c *pageCache) isTruncatingCachedFile(file *node, threadID uint32) bool {
 	if !file.kernel.hasCachedPages.Load() {
 		return false
 	}
-	call, _ := waitForDataCall(f.lifetime, threadID)
+	call, _ := waitForDataCall(c.lifetime, threadID)
 	return call.isTruncate()
 }
 
@@ -261,12 +306,12 @@ func (n *node) holdReadsDuringTruncate() (release func()) {
 	return release
 }
 
-// waitForEviction follows the end of f.lifetime. Mappings outlast a detached mount, and must not keep their pages.
-func (f *fileSystem) waitForEviction(ctx context.Context) error {
+// waitForEviction follows the end of c.lifetime. Mappings outlast a detached mount, and must not keep their pages.
+func (c *pageCache) waitForEviction(ctx context.Context) error {
 	evicted := make(chan struct{})
 	go func() {
-		f.pagesInUse.Lock()
-		defer f.pagesInUse.Unlock()
+		c.pagesInUse.Lock()
+		defer c.pagesInUse.Unlock()
 		close(evicted)
 	}()
 	select {

@@ -98,7 +98,7 @@ func testPrivateMappingAfterOverwrite(f *fixture) {
 
 // Mount B commits some of the overwrites itself, as the log's combiner.
 func testMappingOfSharedLog(f *fixture) {
-	_, mapping := f.mapOnB("....", 4)
+	_, mapping := f.mapReadOnlyOnB("....", 4)
 	for _, path := range []string{f.onA("file"), f.onB("file"), f.onB("file"), f.onB("file")} {
 		log := f.openFile(path, os.O_WRONLY|os.O_APPEND)
 		f.repeatCalls(func() error { return writeWithFlags(log, "\n", 0, 0) })
@@ -217,19 +217,17 @@ func (f *fixture) changeWhileStopped(mount *mountProcess, mapping []byte, loadPa
 	})
 }
 
+// Nothing can evict the page meanwhile, so the store goes into outdated contents.
 func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
 	allowLoss(f.T, lostStores)
 	_, mapping := f.mapResidentOnB("old contents")
-	var loaded string
 	f.changeWhileStopped(holder, mapping, func() { require.Equal(f, "old contents", string(mapping)) }, func() {
 		f.writeFile(f.onA("file"), "NEW CONTENTS")
-		loaded = string(mapping)
 		copy(mapping, "store")
 	})
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
-	waitUntil(f.T, "the mapping shows the file", func() bool { return string(mapping) == "NEW CONTENTS" })
+	waitUntil(f.T, "the mapping gives SIGBUS", func() bool { return <-startLoad(mapping, 0) == "" })
 	f.requireContents("file", "NEW CONTENTS")
-	knownbug.ExpectFailure(f, "known18", func(t require.TestingT) { require.Equal(t, "NEW CONTENTS", loaded) })
 }
 
 // The mapping has more pages than the mount keeps copies of, so any change to the block is a conflict.
@@ -246,14 +244,9 @@ func testStaleStoreWithoutCopy(f *fixture, holder *mountProcess) {
 		f.overwriteOnA("A")
 		mapping[1] = 'B'
 	})
-	// The mount's cached map can supply the page's old contents, and so let the store merge. TestStoreWithoutCopy has the refusal.
-	expected := "AB.."
-	if err := unix.Msync(mapping, unix.MS_SYNC); err != nil {
-		require.ErrorIs(f, err, syscall.EIO)
-		expected = "A..."
-	}
+	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
 	require.NoError(f, os.Truncate(f.onA("file"), 4))
-	f.requireContents("file", expected)
+	f.requireContents("file", "A...")
 }
 
 func testOutageEvictsPages(f *fixture) {

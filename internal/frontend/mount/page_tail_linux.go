@@ -45,7 +45,7 @@ func (p *loweringProbes) runExclusively(function func()) {
 }
 
 // excludeLastPage keeps the page that ends a file of size out of the cache until release.
-func (f *fileSystem) excludeLastPage(ctx context.Context, file *node, size uint64) (release func()) {
+func (c *pageCache) excludeLastPage(ctx context.Context, file *node, size uint64) (release func()) {
 	release, hasPages := file.pages.holdReads(false)
 	if !hasPages || size%uint64(os.Getpagesize()) == 0 {
 		return release
@@ -60,7 +60,7 @@ func (f *fileSystem) excludeLastPage(ctx context.Context, file *node, size uint6
 			dropped = make(chan struct{})
 			go func() {
 				defer close(dropped)
-				f.kernel.InodeNotify(file.nodeID, int64(size), 1)
+				c.kernel.InodeNotify(file.nodeID, int64(size), 1)
 			}()
 		}
 		select {

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -54,7 +53,7 @@ func (f *fileSystem) serveRead(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		if err == nil {
-			err = f.storeIntoMappings(ctx, f.handles.get(in.Fh), in, buffer[:byteCount])
+			err = f.cache.storeIntoMappings(ctx, f.handles.get(in.Fh), in, buffer[:byteCount])
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {
@@ -78,12 +77,10 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
 	previous, writeCount := f.findPreviousRead(in), file.finishedWriteCount.Load()
-	origin := newOrigin(in.Pid)
-	byteCount, generation, size, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
+	byteCount, generation, _, err := opened.file.ReadWithGeneration(ctx, buffer, int64(in.Offset))
 	if err != nil {
 		return 0, err
 	}
-	f.raiseSizeForRead(ctx, in, origin, in.Offset+uint64(byteCount), uint64(size))
 	continued := opened.shortReads.takeContinuedRead(in)
 	if previous != nil && byteCount > 0 && (generation == 0 || generation != previous.generation) {
 		call, isTraced := traceRead(ctx, opened, in)
@@ -115,75 +112,4 @@ func (f *fileSystem) readDirect(ctx context.Context, file *node, in *fuse.ReadIn
 	}
 	f.recordReadPart(opened, in, previous, buffer[:byteCount], generation, writeCount)
 	return byteCount, nil
-}
-
-// raiseSizeForRead precedes a reply with the bytes up to end, because the kernel drops a store into a mapping past its size.
-// size was fetched after origin. A raise evicts pages, so it needs a traced call, whose destination storeIntoMappings protects.
-func (f *fileSystem) raiseSizeForRead(ctx context.Context, in *fuse.ReadIn, origin requestOrigin, end, size uint64) {
-	file := f.nodes.get(in.NodeId)
-	if end <= in.Offset || !file.kernel.mayBeBelow(end) || f.mappings.findPages(file.id) == nil {
-		return
-	}
-	if call, isTraced := traceRead(ctx, f.handles.get(in.Fh), in); !isTraced || call.isSubmitted {
-		return
-	}
-	file.kernel.recordClose(in.Pid) // A synchronous read also follows the thread's earlier calls.
-	if !file.kernel.mayBeBelow(end) {
-		return
-	}
-	f.waitUntilAppendReturns(file, size)
-	size = f.raiseSizeBesideFaults(file, origin, size)
-	file.kernel.recordExposedSize(size)
-	if file.kernel.maySetAttrUndoRaise(origin.time, size) {
-		f.repeatRaiseAfterSetAttr(ctx, file, origin, size)
-	}
-}
-
-// readPages reads for the page cache. The kernel fills
-// a short read with zeros, and returns those below its own size as data.
-func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
-	read.isWritable = f.handles.get(in.Fh).isReadWrite
-	if read.isSplice, err = f.checkCachedRead(file, f.handles.get(in.Fh), in.Pid); err != nil {
-		return 0, err
-	}
-	endRead, err := f.acquirePages(ctx, file, in)
-	if err != nil {
-		return 0, err
-	}
-	defer endRead()
-	file.kernel.hasCachedPages.Store(true)
-	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
-	maxAttempts := maxFaultProbeAttempts
-	if read.isSplice {
-		maxAttempts = maxProbeAttempts
-	}
-	fetch := func() (err error) {
-		startTime := advanceClock()
-		if byteCount, err = f.handles.get(in.Fh).file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
-			return err
-		}
-		end := in.Offset + uint64(byteCount)
-		if read.isSplice {
-			return f.lowerKernelSize(ctx, file, startTime, end, true)
-		}
-		return f.lowerKernelSizeWithLimit(ctx, file, startTime, end, true, maxAttempts)
-	}
-	var isSizeTooLarge bool
-	err = f.readUnderLease(ctx, file, read, func() error {
-		err := retryOutdatedSize(maxAttempts, fetch)
-		// A truncate or a raise that waits for the pages of this READ keeps the size from being lowered. An error would be SIGBUS.
-		if isSizeTooLarge = !read.isSplice && (errors.Is(err, errSizeDropped) || errors.Is(err, errOutdatedSize)); err != nil && !isSizeTooLarge {
-			return err
-		}
-		return f.volume.CheckLocks(ctx, file.id)
-	})
-	if err == nil {
-		f.recordCachedRead(ctx, file, in.Offset, len(buffer), buffer[:byteCount])
-	}
-	if err == nil && isSizeTooLarge {
-		f.dropReports(file) // Otherwise the short reply could lower the size without a record.
-		// This drops the pages with zeros past the end as soon as the reply has unlocked them.
-		go f.kernel.InodeNotify(file.nodeID, int64(in.Offset)+int64(byteCount), int64(len(buffer)-byteCount))
-	}
-	return byteCount, err
 }

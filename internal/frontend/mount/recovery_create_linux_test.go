@@ -28,7 +28,8 @@ func TestRacedCreateFailsAfterRecoveryHasLostItsTruncate(t *testing.T) {
 		require.NoError(t, err)
 		root, err := volume.Stat(ctx, format.RootID)
 		require.NoError(t, err)
-		f := &fileSystem{volume: buffered.New(volume, false), nodes: newNodeTable(root, nil), stores: newStoreTable(), mappings: newMappingTable(), lifetime: ctx}
+		f := &fileSystem{volume: buffered.New(volume, false), nodes: newNodeTable(root, nil), lifetime: ctx}
+		f.cache = newPageCache(f)
 		f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 		f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
 		time.Sleep(10 * time.Second)

@@ -77,7 +77,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		}
 	}
 	target := f.nodes.get(header.NodeId)
-	if f.stores.waitBeforeRequest(ctx, header.Opcode, target) != nil {
+	if f.cache.stores.waitBeforeRequest(ctx, header.Opcode, target) != nil {
 		return fuse.EIO
 	}
 	if header.Opcode == opcodeRead || header.Opcode == opcodeWrite {

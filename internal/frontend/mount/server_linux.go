@@ -70,16 +70,12 @@ type fileSystem struct {
 	nodes       *nodeTable
 	handles     handleTable
 	copySlots   *semaphore.Weighted
-	mappings    *mappingTable
-	stores      *storeTable
+	cache       *pageCache
 	joinedBytes *semaphore.Weighted
 	// joinedReadBytes is apart from joinedBytes, because an abandoned read holds its share until its handle is released.
 	joinedReadBytes *semaphore.Weighted
 	capacity        capacityCache
 	activity        activityMonitor
-	// pagesInUse is read-locked for each file whose pages the kernel can have.
-	pagesInUse sync.RWMutex
-	watchdog   watchdog
 	// transferSlots enforces maxRequestMemory.
 	transferSlots    *semaphore.Weighted
 	directoryWatches directoryWatches
@@ -126,14 +122,11 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:           newNodeTable(root, options.Owner),
 		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
-		mappings:        newMappingTable(),
-		stores:          newStoreTable(),
 		joinedBytes:     semaphore.NewWeighted(maxJoinedSize),
 		joinedReadBytes: semaphore.NewWeighted(maxJoinedSize),
 		transferSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
 		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
-	f.mappings.updateNotice = f.updateMappingNotice
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, *readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
@@ -165,8 +158,9 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	connectMutex.Unlock()
 	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	f.pagesInUse.Lock() // No page may be cached before the watchdog has started.
-	defer f.pagesInUse.Unlock()
+	f.cache = newPageCache(f)
+	f.cache.pagesInUse.Lock() // No page may be cached before the watchdog has started.
+	defer f.cache.pagesInUse.Unlock()
 	// A buffer has room for a request and its reply, of which at most one is large.
 	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
 	go f.releaseMemoryWhenIdle(buffers)
@@ -185,7 +179,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	if err := s.prober.measureRingOffset(ctx); err != nil {
 		s.logger.Debug("the offsets of io_uring were not measured, so its guards stay on", "error", err)
 	}
-	if f.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
+	if f.cache.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
 	}
 	return s, nil
@@ -261,7 +255,7 @@ func needsPermissionChecks(options Options) bool {
 func (s *Server) Serve(ctx context.Context) (err error) {
 	defer s.disableRecovery()
 	defer s.prober.close()
-	defer s.fileSystem.watchdog.stop()
+	defer s.fileSystem.cache.watchdog.stop()
 	select {
 	case <-s.stopped:
 		s.endLifetime()
@@ -270,7 +264,7 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	}
 	ctx, cancel := progress.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
 	defer cancel()
-	if commitErr := errors.Join(s.fileSystem.commitFinalStores(ctx), s.volume.Close(ctx)); commitErr != nil {
+	if commitErr := errors.Join(s.fileSystem.cache.commitFinalStores(ctx), s.volume.Close(ctx)); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
 	}
 	return err

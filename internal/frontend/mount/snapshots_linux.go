@@ -222,7 +222,7 @@ func (h *snapshotHandler) readSnapshot(interrupt <-chan struct{}, in *fuse.ReadI
 		if byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset)); err != nil {
 			return err
 		}
-		return h.storeIntoMappings(ctx, &openHandle{fileID: n.info.ID}, in, buffer[:byteCount])
+		return h.cache.storeIntoMappings(ctx, &openHandle{fileID: n.info.ID}, in, buffer[:byteCount])
 	})
 	if status != fuse.OK {
 		return nil, status

@@ -55,7 +55,7 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		// Stores into a mapped hole are data too.
 		f.synchronizeFile(file)
-		if err := errors.Join(f.stores.waitForFile(ctx, file.id), f.volume.WaitForCommit(ctx, file.id)); err != nil {
+		if err := errors.Join(f.cache.stores.waitForFile(ctx, file.id), f.volume.WaitForCommit(ctx, file.id)); err != nil {
 			return err
 		}
 		return seekFile(ctx, f.volume.Volume, file.id, in, out)

@@ -48,7 +48,7 @@ func (h *changeHistory) isBusy() bool {
 // checkCachedRead reports whether a READ into the page cache is known not to be for a mapping. For a busy file
 // or a log it then fails with EINVAL, on which programs fall back to read(2).
 func (f *fileSystem) checkCachedRead(file *node, opened *openHandle, threadID uint32) (isSplice bool, err error) {
-	if mayBeForMapping(file, opened, threadID) {
+	if mayBeForMapping(opened, threadID) {
 		return false, nil
 	}
 	// An open empties the page cache. If it has been filled since, the call may have copied some pages already, and
@@ -59,7 +59,7 @@ func (f *fileSystem) checkCachedRead(file *node, opened *openHandle, threadID ui
 	return true, nil
 }
 
-func mayBeForMapping(file *node, opened *openHandle, threadID uint32) bool {
+func mayBeForMapping(opened *openHandle, threadID uint32) bool {
 	if opened.isMapped.Load() {
 		return true
 	}
@@ -71,11 +71,26 @@ func mayBeForMapping(file *node, opened *openHandle, threadID uint32) bool {
 			return true // The mapping can be another process's. Debuggers use the last two on /proc/PID/mem.
 		}
 	}
+	return !opened.inspectMappings(threadID) || opened.isMapped.Load()
+}
+
+// inspectMappings sets isMapped and mayStore from the mappings of a READ's caller, and reports whether it could read them.
+func (h *openHandle) inspectMappings(threadID uint32) (isKnown bool) {
 	maps, isKnown := readMaps(threadID)
-	if isKnown && hasMapping(maps, getInodeNumber(file.id)) {
-		opened.isMapped.Store(true)
+	isMapped, mayStore := false, !isKnown
+	for line := range strings.Lines(maps) {
+		if hasMapping(line, getInodeNumber(h.fileID)) {
+			isMapped, mayStore = true, mayStore || isWritableSharedMapping(line)
+		}
 	}
-	return !isKnown || opened.isMapped.Load()
+	h.mayStore.CompareAndSwap(false, mayStore && h.isReadWrite)
+	h.isMapped.CompareAndSwap(false, isMapped)
+	return isKnown
+}
+
+func isWritableSharedMapping(mapsLine string) bool {
+	_, permissions, _ := strings.Cut(mapsLine, " ")
+	return len(permissions) > 3 && permissions[1] == 'w' && permissions[3] == 's'
 }
 
 // readMaps returns /proc/THREAD/maps. Unlike tracing, Yama allows that for the threads of the same user.

@@ -73,14 +73,11 @@ func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fu
 		return 0, errEndOfCall
 	}
 	data, received := make([]byte, size), make([]byte, in.Offset-call.offset)
-	origin := newOrigin(in.Pid)
 	byteCount, err := opened.file.ReadAtFinalOffsets(ctx, data, int64(call.offset))
 	if err != nil || !readMemory(in.Pid, buffers, received) || !bytes.HasPrefix(data[:byteCount], received) {
 		f.joinedReadBytes.Release(int64(size))
 		return 0, errEndOfCall
 	}
-	end := call.offset + uint64(byteCount)
-	f.raiseSizeForRead(ctx, in, origin, end, end)
 	return f.serveJoinedRead(opened, in, &joinedRead{call, callSize, data[:byteCount]}, buffer), nil
 }
 

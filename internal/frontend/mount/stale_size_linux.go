@@ -47,11 +47,11 @@ func (f *fileSystem) recordCapabilityQuery(header *fuse.InHeader, bufferSize int
 		n.kernel.takeAnnouncement(header.Pid)
 		return false
 	}
-	if f.isTruncatingCachedFile(n, header.Pid) {
+	if f.cache.isTruncatingCachedFile(n, header.Pid) {
 		n.kernel.recordAnnouncement(header.Pid)
 		return true // RemoveXAttr calls prepareTruncate. Here the caller can still have to wait for the inode's lock.
 	}
-	f.prepareTruncate(n, header.Pid)
+	f.cache.prepareTruncate(n, header.Pid)
 	if call, _ := readSystemCall(header.Pid); call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_FALLOCATE || call.number == unix.SYS_COPY_FILE_RANGE {
 		return false // These need no mark, and the claim would cost them requests.
 	}

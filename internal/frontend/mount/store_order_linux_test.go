@@ -8,14 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // In each case, mount B stores into a mapping, and mount A then overwrites some of those bytes.
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestStoreBeforeOverwrite(t *testing.T) {
-	allowLoss(t, lostStores) // node1
+	allowLoss(t, lostStores)
 	const size = 16000
 	cluster := startCluster(t)
 	holder := startMount(t, cluster)
@@ -25,7 +23,7 @@ func TestStoreBeforeOverwrite(t *testing.T) {
 		f.runCase(fmt.Sprint("OutdatedBlock", round), func(f *fixture) {
 			f.writeFile(f.onB("file"), repeatByte('o', size))
 			require.NoError(f, errors.Join(os.Truncate(f.onA("file"), 0), os.Truncate(f.onA("file"), size)))
-			f.storeAndOverwrite(f.mapShared(f.openFile(f.onB("file"), os.O_RDWR), size), written)(f)
+			require.NoError(f, f.storeAndOverwrite(f.mapShared(f.openFile(f.onB("file"), os.O_RDWR), size), written))
 		})
 	}
 	f.runCase("QueueOfWriters", func(f *fixture) {
@@ -36,14 +34,16 @@ func TestStoreBeforeOverwrite(t *testing.T) {
 		}
 		for range 20 {
 			f.writeAt(file, repeatByte(0, len(storedBytes)), storeOffset)
-			knownbug.ExpectIntermittentFailure(f, "node1", f.storeAndOverwrite(mapping, "\x00\x00\x00"))
+			if f.storeAndOverwrite(mapping, "\x00\x00\x00") != nil {
+				break
+			}
 		}
 	})
 	f.runCase("DelayedWriteback", func(f *fixture) {
 		_, mapping := f.mapOnB(repeatByte(0, size), size)
 		copy(mapping[storeOffset:], storedBytes)
 		f.runWhileStopped(holder.command.Process.Pid, func() { f.overwriteStore("\x00\x00\x00") })
-		knownbug.ExpectIntermittentFailure(f, "node1", f.syncOverwrittenStore(mapping, "\x00\x00\x00"))
+		require.ErrorIs(f, f.syncOverwrittenStore(mapping, "\x00\x00\x00"), unix.EIO)
 	})
 }
 
@@ -54,18 +54,51 @@ func (f *fixture) overwriteStore(written string) {
 	f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), written, storeOffset)
 }
 
-func (f *fixture) storeAndOverwrite(mapping []byte, written string) (check func(require.TestingT)) {
+func (f *fixture) storeAndOverwrite(mapping []byte, written string) error {
 	copy(mapping[storeOffset:], storedBytes)
 	f.overwriteStore(written)
 	return f.syncOverwrittenStore(mapping, written)
 }
 
-// syncOverwrittenStore calls msync. check requires that it has succeeded, and that written has followed storedBytes.
-func (f *fixture) syncOverwrittenStore(mapping []byte, written string) (check func(require.TestingT)) {
+// syncOverwrittenStore returns the result of msync. It requires that written has followed storedBytes, or that they were refused.
+func (f *fixture) syncOverwrittenStore(mapping []byte, written string) error {
+	earlier := storedBytes
 	err := unix.Msync(mapping, unix.MS_SYNC)
-	actual := readFile(f.T, f.onA("file"))[storeOffset:][:len(storedBytes)]
-	return func(t require.TestingT) {
-		require.NoError(t, err)
-		require.Equal(t, written+storedBytes[len(written):], actual)
+	if err != nil {
+		require.ErrorIs(f, err, unix.EIO)
+		earlier = repeatByte(0, len(storedBytes))
 	}
+	require.Equal(f, written+earlier[len(written):], readFile(f.T, f.onA("file"))[storeOffset:][:len(storedBytes)])
+	return err
+}
+
+// The test is not parallel, as above.
+func TestLostStoresPoisonFileUntilItIsClosed(t *testing.T) {
+	allowLoss(t, lostStores)
+	cluster := startCluster(t)
+	holder := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: holder.path}
+	f.writeFile(f.onA("file"), "....")
+	file := f.openFile(f.onB("file"), os.O_RDWR)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	mapping[1] = 'B'
+	f.runWhileStopped(holder.command.Process.Pid, func() { f.overwriteOnA("A") })
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.EIO)
+
+	readOnly, err := unix.Mmap(int(f.openFile(f.onB("file"), os.O_RDONLY).Fd()), 0, 4, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(readOnly)) }()
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	require.ErrorIs(t, storeAndSync(mapping, 2, "B"), errBus)
+	require.Equal(t, "A...", string(readOnly))
+	require.True(t, isRefusedStore(storeAndSync(mapping, 2, "B")), "a store into the page of the read-only mapping")
+	f.requireContents("file", "A...")
+
+	require.NoError(t, unix.Munmap(mapping))
+	_ = file.Close() // It can report the loss again.
+	reopened := f.mapShared(f.openFile(f.onB("file"), os.O_RDWR), 4)
+	waitUntil(t, "the old handle is released", func() bool { return <-startLoad(reopened, 0) == "A" })
+	require.NoError(t, storeAndSync(reopened, 3, "B"))
+	f.requireContents("file", "A..B")
 }

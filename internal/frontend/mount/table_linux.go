@@ -60,8 +60,10 @@ type node struct {
 	lowerings    loweringProbes
 	// releaseTruncateHold is set from prepareTruncate until that truncate arrives.
 	releaseTruncateHold atomic.Pointer[func()]
-	storeFailure        atomic.Pointer[storeFailure]
-	seenChanges         changeHistory
+	// sizeGeneration is a plaintext generation whose size the kernel has reached.
+	sizeGeneration   atomic.Uint64
+	isCorrectingSize atomic.Bool
+	seenChanges      changeHistory
 	// appendPause is set while a reader catches up with the end of the file.
 	appendPause atomic.Pointer[appendPause]
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
@@ -76,12 +78,14 @@ type nodeAttributes struct {
 	gid     uint32
 	parent  format.FileID
 	encoded fuse.Attr
+	// generation is the plaintext generation of encoded.Size.
+	generation uint64
 }
 
 // recordAttributes fills out from info, which describes n.
 func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
-	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out})
+	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, generation: info.PlaintextGeneration})
 	n.seenChanges.recordSize(out.Size)
 	n.recordPermissions(getPermissions(out), info.ChangeIndex, info.AttributeVersion)
 	n.changes.raiseIndex(info.ChangeIndex)
@@ -227,7 +231,9 @@ type openHandle struct {
 	listing listing
 	// isMapped is set by the first READ into the page cache from a process that maps the file.
 	isMapped atomic.Bool
-	// reportedFailure is the last node.storeFailure that fsync has returned.
+	// mayStore is set once a READ may have been for a writable shared mapping.
+	mayStore atomic.Bool
+	// reportedFailure is the last mappedPages.failure that fsync has returned.
 	reportedFailure atomic.Pointer[storeFailure]
 }
 

@@ -90,7 +90,7 @@ func (w watchdog) sendReport(report pageReport) {
 }
 
 // getLeaseEndTime also returns the time of readBootClock at which pin runs out without a renewal.
-func getLeaseEndTime(pin *readlease.Pin) (readlease.PinStatus, time.Duration) {
+func getLeaseEndTime(pin *pagePin) (readlease.PinStatus, time.Duration) {
 	now := readBootClock() // A pause before the next line can only make the result earlier.
 	status := pin.GetStatus()
 	return status, now + status.RemainingTime
@@ -105,7 +105,7 @@ func (w watchdog) reportPages(nodeID uint64, leaseEndTime time.Duration, start, 
 func (w watchdog) reportEviction(nodeID uint64) { w.sendReport(pageReport{NodeID: nodeID}) }
 
 // reportRenewals runs in the background until stop, which must precede the release of pin.
-func (w watchdog) reportRenewals(nodeID uint64, pin *readlease.Pin) (stop func()) {
+func (w watchdog) reportRenewals(nodeID uint64, pin *pagePin) (stop func()) {
 	stopping := make(chan struct{})
 	go func() {
 		for {

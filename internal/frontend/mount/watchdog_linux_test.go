@@ -88,10 +88,16 @@ func testEvictionForStoppedMount(f *fixture, holder *mountProcess, dirtyPages ..
 		}
 		time.Sleep(200 * time.Millisecond) // A load of a stale page returns meanwhile.
 	})
-	for index, load := range loads {
-		require.Equal(f, "n", <-load, "page %d", loadedPages[index])
+	allowedLoads, expectedErr := []string{"n"}, error(nil)
+	for _, index := range dirtyPages { // The stores would follow the writes, so they are refused.
+		allowLoss(f.T, lostStores)
+		allowedLoads, expectedErr = []string{"n", ""}, unix.EIO
+		expected[(index+1)*os.Getpagesize()-1] = 'o'
 	}
-	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	for index, load := range loads {
+		require.Contains(f, allowedLoads, <-load, "page %d", loadedPages[index])
+	}
+	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), expectedErr)
 	f.requireContents("file", string(expected))
 }
 

@@ -13,7 +13,7 @@ import (
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return uint32(len(data)), f.writeMappedPages(in, data)
+		return uint32(len(data)), f.cache.writeMappedPages(f.nodes.get(in.NodeId), f.handles.get(in.Fh), in.Offset, data)
 	}
 	opened, byteCount, status := f.handles.get(in.Fh), uint32(0), fuse.Status(errEndOfCall)
 	request := directRequest{getInodeNumber(opened.fileID), in.Offset, in.Pid, in.Size, true, f.mayBeFull(in.Size)}
@@ -133,7 +133,7 @@ func newChange(data []byte, offset uint64, isAppend bool) content.Change {
 // Fsync has nothing to wait for without write-back, apart from deferred stores.
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		if err := f.handles.get(in.Fh).checkDeferredStores(file, true); err != nil {
+		if err := f.cache.checkDeferredStores(f.handles.get(in.Fh), true); err != nil {
 			return err
 		}
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {

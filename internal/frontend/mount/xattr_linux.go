@@ -93,8 +93,8 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
 		n.kernel.capabilityRemoval.Store(&capabilityRemoval{header.Pid, time.Now()})
 		n.hasLostCapability.Store(true)
-		if f.isTruncatingCachedFile(n, header.Pid) {
-			f.prepareTruncate(n, header.Pid)
+		if f.cache.isTruncatingCachedFile(n, header.Pid) {
+			f.cache.prepareTruncate(n, header.Pid)
 		}
 	}
 	return f.handleXAttr(interrupt, header, name, func(ctx context.Context, n *node) error {

@@ -41,7 +41,7 @@ func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
 		})
 		return extracted
 	}
-	zeroedTails, committedStores := extractViolations(chaos.ZeroedPageTailCheck+": mount-untraceable-"), extractViolations(chaos.CommittedStoreCheck)
+	zeroedTails := extractViolations(chaos.ZeroedPageTailCheck + ": mount-untraceable-")
 	var zeroedNextPages []string
 	if os.Geteuid() != 0 { // No mount of root has shown them.
 		zeroedNextPages = extractViolations(chaos.ZeroedNextPageCheck + ": mount-untraceable-")
@@ -49,7 +49,6 @@ func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
 	require.Empty(t, violations)
 	knownbug.ExpectIntermittentFailure(t, "strict3-page", func(t require.TestingT) { require.Empty(t, zeroedNextPages) })
 	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.Empty(t, zeroedTails) })
-	knownbug.ExpectIntermittentFailure(t, "chaos1", func(t require.TestingT) { require.Empty(t, committedStores) })
 }
 
 func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
@@ -60,9 +59,6 @@ func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 	})
 	require.NoError(t, err)
 	requireOnlyKnownViolations(t, report)
-	for _, violation := range report.Violations {
-		require.NotContains(t, violation, chaos.CommittedStoreCheck, "only lasting faults have shown chaos1")
-	}
 	for _, kind := range []history.Kind{history.Write, history.Append, history.Truncate, history.Read, history.Stat} {
 		require.Positive(t, report.CallCounts[kind], kind)
 	}

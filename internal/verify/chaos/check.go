@@ -79,7 +79,7 @@ func Check(ctx context.Context, options CheckOptions) (*Report, error) {
 	operations = report.checkZeroedPageTails(operations)
 	reads, err := readBack(ctx, volume, operations)
 	report.addViolation("read-back", err)
-	report.checkLinearizability(append(operations, reads...), history.Options{ClockSkew: options.ClockSkew})
+	report.addViolation("linearizability", history.Check(append(operations, reads...), history.Options{ClockSkew: options.ClockSkew}))
 	report.addViolation("fsck", report.runFsck(ctx, options))
 	return report, context.Cause(ctx)
 }

@@ -92,29 +92,6 @@ func haveSameIOError(read, store *history.Operation) bool {
 		store.File == read.File && isOnSameMount(read, store) && isOverlapping(read, store)
 }
 
-// CommittedStoreCheck is the prefix of the violation that a store has taken effect although its msync has failed.
-const CommittedStoreCheck = "store committed despite EIO"
-
-// checkLinearizability reports a history that is not linearizable. It names the violation CommittedStoreCheck if
-// it is explained by stores whose msync has only repeated the error of a pread's writeback.
-func (r *Report) checkLinearizability(operations []history.Operation, options history.Options) {
-	err := history.Check(operations, options)
-	if err == nil {
-		return
-	}
-	check, relaxed := "linearizability", slices.Clone(operations)
-	for index := range relaxed {
-		if store := &relaxed[index]; store.Outcome == history.Refused && store.Kind == history.Store &&
-			slices.ContainsFunc(operations, func(read history.Operation) bool { return haveSameIOError(&read, store) }) {
-			check, store.Outcome = CommittedStoreCheck, history.Unknown
-		}
-	}
-	if check == CommittedStoreCheck && history.Check(relaxed, options) != nil {
-		check = "linearizability"
-	}
-	r.addViolation(check, err)
-}
-
 func hasIOError(operation *history.Operation) bool {
 	return strings.HasSuffix(operation.Error, syscall.EIO.Error())
 }

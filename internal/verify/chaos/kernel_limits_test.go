@@ -98,21 +98,3 @@ func TestOnlyIOErrorsOnTheMountOfARefusedStoreAreExcused(t *testing.T) {
 		require.Equal(t, test.isExcused, isReadDuringRefusedStore(&read, []history.Operation{store}), name)
 	}
 }
-
-func TestCommittedStoreIsAViolationWithItsOwnName(t *testing.T) {
-	getViolation := func(failedReader, contents string) string {
-		const failure = "input/output error"
-		var report Report
-		report.checkLinearizability([]history.Operation{
-			{Client: "b-0-1", Kind: history.Write, Data: []byte("0"), CallTime: 1, ReturnTime: 2, Outcome: history.Succeeded},
-			{Client: "a-0-1", Kind: history.Store, Data: []byte("1"), CallTime: 3, ReturnTime: 6, Outcome: history.Refused, Error: failure},
-			{Client: failedReader, Kind: history.Read, Method: "pread", CallTime: 4, ReturnTime: 5, Outcome: history.Unknown, Error: failure},
-			{Client: "b-0-1", Kind: history.Read, Length: 1, Data: []byte(contents), CallTime: 7, ReturnTime: 8, Outcome: history.Succeeded},
-		}, history.Options{})
-		return strings.Join(report.Violations, "")
-	}
-	require.Empty(t, getViolation("a-1-1", "0"))
-	require.Regexp(t, "^"+CommittedStoreCheck, getViolation("a-1-1", "1"))
-	require.Regexp(t, "^linearizability", getViolation("c-1-1", "1"))
-	require.Regexp(t, "^linearizability", getViolation("a-1-1", "2"))
-}

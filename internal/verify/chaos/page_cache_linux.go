@@ -36,7 +36,7 @@ func (c *mountClient) readLog(name string) {
 	}
 	operation := history.Operation{File: name, Kind: history.Read, Method: "mmap load", Offset: offset, Length: size - offset}
 	_ = c.recordFrontEndCall(operation, func(operation *history.Operation) error {
-		return c.accessMapping(name, size, func(mapping []byte) error {
+		return c.accessMapping(name, size, unix.PROT_READ, func(mapping []byte) error {
 			operation.Data = bytes.Clone(mapping[offset:])
 			return nil
 		})
@@ -116,7 +116,7 @@ func (c *mountClient) storeByte(name string, offset int64) {
 	operation := history.Operation{File: name, Kind: history.Store, Method: "mmap store", Offset: offset, Data: c.newPayload(1)[:1]}
 	_ = c.recordFrontEndCall(operation, func(*history.Operation) error {
 		var syncError error
-		err := c.accessMapping(name, offset+1, func(mapping []byte) error {
+		err := c.accessMapping(name, offset+1, unix.PROT_READ|unix.PROT_WRITE, func(mapping []byte) error {
 			mapping[offset] = operation.Data[0]
 			c.sleepRaceOffset()
 			syncError = unix.Msync(mapping, unix.MS_SYNC)
@@ -136,13 +136,13 @@ func (c *mountClient) storeByte(name string, offset int64) {
 var errBus = errors.New("SIGBUS in a mapping")
 
 // accessMapping opens a file, which refreshes the page cache, and calls access with its first size bytes.
-func (c *mountClient) accessMapping(name string, size int64, access func(mapping []byte) error) (err error) {
+func (c *mountClient) accessMapping(name string, size int64, protection int, access func(mapping []byte) error) (err error) {
 	descriptor, err := c.openFile(name, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(descriptor)
-	mapping, err := unix.Mmap(descriptor, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err := unix.Mmap(descriptor, 0, int(size), protection, unix.MAP_SHARED)
 	if errors.Is(err, unix.ENODEV) {
 		return fmt.Errorf("%w: MAP_SHARED needs Linux 6.6", history.ErrRefused)
 	} else if err != nil {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -16,8 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestStoresBesideAttributeChanges(t *testing.T) {
@@ -46,22 +43,24 @@ func testStoresBesideAttributeChanges(f *fixture) {
 		isDone.Store(true)
 		require.NoError(f, changer.Wait())
 	}()
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	for round := range roundCount {
 		f.writeString(appender, repeatByte('x', recordSize))
 		var status unix.Stat_t
 		require.NoError(f, unix.Fstat(descriptor, &status))
-		require.NotPanics(f, func() { mapping[status.Size-1] = 'y' }, "round %d", round)
-		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC), "round %d", round)
+		err := storeAndSync(mapping, int(status.Size-1), "y")
+		if errors.Is(err, errBus) {
+			err = errors.Join(unix.Flock(descriptor, unix.LOCK_EX), storeAndSync(mapping, int(status.Size-1), "y"))
+		}
+		require.NoError(f, err, "round %d", round)
 		stored := make([]byte, 1)
-		_, err := appender.ReadAt(stored, status.Size-1)
+		_, err = appender.ReadAt(stored, status.Size-1)
 		require.NoError(f, err)
 		require.Equal(f, "y", string(stored), "round %d", round)
 	}
 }
 
 // The permission check of each call sends a GETATTR under the inode's lock, while the mount cannot know that the reply
-// to chmod has been applied. Each case takes the fastest of its rounds, so that only the mount's timeout of 2 s fails it.
+// to chmod has been applied. Each case takes the fastest of its rounds, so that only a wait for that lock fails it.
 func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
@@ -85,40 +84,50 @@ func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
 	}
 	require.Less(t, measureCall("set", func(path string) error { return unix.Setxattr(path, "user.a", []byte("new"), 0) }), 2*time.Second)
 	duration := measureCall("remove", func(path string) error { return unix.Removexattr(path, "user.a") })
-	knownbug.ExpectIntermittentFailure(t, "vfs3", func(t require.TestingT) { require.Less(t, duration, 2*time.Second) })
+	require.Less(t, duration, 2*time.Second)
 }
 
 // Each case stores into the mapping's last page, past the size that the kernel had before another mount's append.
 func TestStoreIntoAppendedBytes(t *testing.T) {
 	t.Parallel()
 	root := newFixture(t)
-	storeAfter := func(f *fixture, findRecord func(file *os.File, mapping []byte) string) (contents string) {
+	mapAndAppend := func(f *fixture) (*os.File, []byte) {
 		file, mapping := f.mapOnB("header,", 4096)
 		f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
-		require.Equal(f, "record", findRecord(file, mapping))
-		mapping[7] = 'R'
-		require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
-		return readFile(f.T, f.onA("file"))
+		return file, mapping
 	}
 	root.runCase("AfterRead", func(f *fixture) {
-		if os.Geteuid() != 0 {
-			f.Skip("the mount may not trace this process")
-		}
-		require.Equal(f, "header,Record", storeAfter(f, func(file *os.File, _ []byte) string {
-			record := make([]byte, 6)
-			_, err := file.ReadAt(record, 7)
-			require.NoError(f, err)
-			return string(record)
-		}))
+		file, mapping := mapAndAppend(f)
+		_, err := file.ReadAt(make([]byte, 6), 7)
+		require.NoError(f, err)
+		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
 	})
-	root.runCase("AfterLoad", func(f *fixture) {
-		defer blockForks()() // The close of a child would write the page back, which zeroes the record.
-		contents := storeAfter(f, func(_ *os.File, mapping []byte) string { return string(mapping[7:13]) })
-		knownbug.ExpectIntermittentFailure(f, "page1", func(t require.TestingT) { require.Equal(t, "header,Record", contents) })
+	root.runCase("WithoutCall", func(f *fixture) {
+		_, mapping := mapAndAppend(f)
+		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
 	})
+	root.runCase("AfterReadOnlyLoad", func(f *fixture) {
+		allowLoss(f.T, lostStores)
+		_, mapping := mapAndAppend(f)
+		require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ))
+		require.Equal(f, "record", string(mapping[7:13]))
+		require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ|unix.PROT_WRITE))
+		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
+	})
+	for name, refreshSize := range map[string]func(*os.File, []byte) error{
+		"AfterLock":  func(file *os.File, _ []byte) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX) },
+		"AfterStat":  func(file *os.File, _ []byte) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) },
+		"AfterMlock": func(_ *os.File, mapping []byte) error { return unix.Mlock(mapping) },
+	} {
+		root.runCase(name, func(f *fixture) {
+			file, mapping := mapAndAppend(f)
+			require.NoError(f, errors.Join(refreshSize(file, mapping), storeAndSync(mapping, 7, "R")))
+			f.requireContents("file", "header,Record")
+		})
+	}
 }
 
-// The thread of fchmod gets its reply, and then no CPU for longer than the mount's timeout of 2 s. The test is not
+// The thread of fchmod gets its reply, and then no CPU for seconds. The test is not
 // parallel, because that thread can delay this process's garbage collection.
 func TestStoreBesideStalledAttributeChange(t *testing.T) {
 	if os.Geteuid() != 0 {
@@ -149,10 +158,13 @@ func TestStoreBesideStalledAttributeChange(t *testing.T) {
 	var status unix.Stat_t
 	require.NoError(t, unix.Fstat(descriptor, &status))
 	require.EqualValues(t, 13, status.Size)
-	mapping[7] = 'R'
+	expected := "header,Record"
+	if catchFault(func() error { mapping[7] = 'R'; return nil }) != nil {
+		expected = "header,record"
+	}
 	require.NoError(t, <-changeResult)
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	require.Equal(t, "header,Record", readFile(t, f.onA("file")))
+	require.Equal(t, expected, readFile(t, f.onA("file")))
 }
 
 // startBusyLoops occupies one CPU for duration, and returns it. With fewer loops, the scheduler would soon run an idle thread.

@@ -1,0 +1,73 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
+)
+
+// pageCache keeps the kernel's cached pages, which serve mappings, programs and sendfile, coherent with the cluster.
+//
+//   - A file has pages only under a read lease (page_lease_linux.go), and writable ones on one mount at a time
+//     (mapping_owner_linux.go).
+//   - Stores are committed only if no other client has changed the file since their page was read (mapped_write_linux.go).
+//   - After another client's change, a writable mapping gets no page that reaches past the kernel's size (page_read_linux.go).
+//   - Once stores are lost, the file is poisoned: no later one is committed (mappingTable.poisonFile).
+type pageCache struct {
+	// These are shared with the fileSystem.
+	kernel   *fuse.Server
+	prober   *prober
+	volume   *buffered.Volume
+	nodes    *nodeTable
+	activity *activityMonitor
+	logger   *slog.Logger
+	lifetime context.Context
+
+	mappings *mappingTable
+	stores   *storeTable
+	// pagesInUse is read-locked for each file whose pages the kernel can have.
+	pagesInUse sync.RWMutex
+	watchdog   watchdog
+}
+
+func newPageCache(f *fileSystem) *pageCache {
+	c := &pageCache{
+		kernel: f.kernel, prober: f.prober, volume: f.volume, nodes: f.nodes, activity: &f.activity, logger: f.logger, lifetime: f.lifetime,
+		mappings: newMappingTable(), stores: newStoreTable(),
+	}
+	c.mappings.updateNotice = c.updateMappingNotice
+	return c
+}
+
+// rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they
+// would apply afterwards. Deferred ones end before the release in either case.
+func (c *pageCache) rejectFencedStores() {
+	defer func() { _ = c.stores.waitForAll(c.lifetime) }() // No lock is released after that context has ended.
+	if !c.volume.HasLostLocks() {
+		return
+	}
+	for _, id := range c.mappings.listFiles() {
+		if file := c.nodes.find(id); file != nil {
+			c.kernel.InodeNotify(file.nodeID, 0, 0)
+		}
+	}
+}
+
+// commitFinalStores follows the end of c.lifetime, which evicts every page. The Close of c.volume reports a failed commit.
+func (c *pageCache) commitFinalStores(ctx context.Context) error {
+	defer c.stores.endLifetime()
+	var err error
+	if len(c.mappings.listFiles()) > 0 {
+		err = c.waitForEviction(ctx)
+	} else { // No page can be dirty.
+		evictionContext, cancel := context.WithTimeout(ctx, unmountTimeout)
+		defer cancel()
+		_ = c.waitForEviction(evictionContext)
+	}
+	return errors.Join(err, c.stores.waitForAll(ctx))
+}

@@ -1,0 +1,134 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+)
+
+// readPages reads for the page cache. The kernel fills
+// a short read with zeros, and returns those below its own size as data.
+func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, buffer []byte) (byteCount int, err error) {
+	opened := f.handles.get(in.Fh)
+	if read.isSplice, err = f.checkCachedRead(file, opened, in.Pid); err != nil {
+		return 0, err
+	}
+	pages := f.cache.mappings.findPages(file.id)
+	read.isWritable, read.needsOwnership = opened.isReadWrite, pages != nil && !pages.isPoisoned.Load()
+	file.kernel.hasCachedPages.Store(true)
+	defer func() { file.pageReadTime.Store(uint64(advanceClock())) }()
+	maxAttempts := maxFaultProbeAttempts
+	if read.isSplice {
+		maxAttempts = maxProbeAttempts
+	}
+	fetch := func() (err error) {
+		startTime := advanceClock()
+		if byteCount, err = opened.file.ReadAt(ctx, buffer, int64(in.Offset)); err != nil || byteCount == len(buffer) {
+			return err
+		}
+		end := in.Offset + uint64(byteCount)
+		if read.isSplice {
+			return f.lowerKernelSize(ctx, file, startTime, end, true)
+		}
+		return f.lowerKernelSizeWithLimit(ctx, file, startTime, end, true, maxAttempts)
+	}
+	var isSizeTooLarge bool
+	var state content.Info
+	err = f.cache.readUnderLease(ctx, file, read, func(pin *pagePin) (err error) {
+		if read.needsOwnership && !pages.isPoisoned.Load() {
+			if state, err = f.prepareStores(ctx, pin, in.Fh); err != nil {
+				return err
+			}
+		}
+		err = retryOutdatedSize(maxAttempts, fetch)
+		// A truncate or a raise that waits for the pages of this READ keeps the size from being lowered. An error would be SIGBUS.
+		if isSizeTooLarge = !read.isSplice && (errors.Is(err, errSizeDropped) || errors.Is(err, errOutdatedSize)); err != nil && !isSizeTooLarge {
+			return err
+		}
+		return f.volume.CheckLocks(ctx, file.id)
+	})
+	if err == nil {
+		err = f.recordBaselines(ctx, file, read, in, state, buffer[:byteCount])
+	}
+	if err == nil && isSizeTooLarge {
+		f.dropReports(file) // Otherwise the short reply could lower the size without a record.
+		// This drops the pages with zeros past the end as soon as the reply has unlocked them.
+		go f.kernel.InodeNotify(file.nodeID, int64(in.Offset)+int64(byteCount), int64(len(buffer)-byteCount))
+	}
+	return byteCount, err
+}
+
+// prepareStores precedes the fetch of pages that a mapping may store into. It returns a state from before that fetch.
+func (f *fileSystem) prepareStores(ctx context.Context, pin *pagePin, handleID uint64) (content.Info, error) {
+	opened := f.handles.get(handleID)
+	if opened.mayStore.Load() {
+		if err := pin.ownership.acquireFence(ctx, handleID, opened); err != nil {
+			return content.Info{}, err
+		}
+	}
+	if state := pin.firstState.Load(); state != nil {
+		return *state, nil
+	}
+	state, err := f.volume.StatContent(ctx, opened.fileID)
+	if err == nil {
+		pin.firstState.CompareAndSwap(nil, &state)
+	}
+	return state, err
+}
+
+// recordBaselines precedes the reply with data, which was fetched after state. If stores into it could not be committed,
+// it fails for a writable mapping, and otherwise makes their writeback fail.
+func (f *fileSystem) recordBaselines(ctx context.Context, file *node, read *pageRead, in *fuse.ReadIn, state content.Info, data []byte) error {
+	opened, pages := f.handles.get(in.Fh), f.cache.mappings.findPages(file.id)
+	if pages == nil {
+		return nil
+	}
+	end := in.Offset + uint64(len(data))
+	source := pageSource{generation: state.GetPlaintextGeneration(), kernelSize: f.limitToKernelSize(ctx, file, end)}
+	var refusal error
+	// A reply to SETATTR that is not yet applied can still lower the size, which discards the stores past it.
+	minimumSize, sizeGeneration := min(source.kernelSize, file.kernel.getMinimumSize()), file.sizeGeneration.Load()
+	if pages.isPoisoned.Load() {
+		source.generation, refusal = 0, errPoisoned
+	} else if minimumSize < end && sizeGeneration < source.generation {
+		hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, sizeGeneration, state)
+		if err != nil {
+			return err
+		}
+		if hasForeignChange {
+			source.kernelSize, source.isSizeStale = minimumSize, true
+			refusal = fmt.Errorf("a writable mapping reads past the kernel's size %d; open or lock the file first: %w", minimumSize, content.ErrForeignChange)
+		}
+	}
+	if refusal != nil && opened.isReadWrite && !read.isSplice {
+		if !opened.mayStore.Load() {
+			opened.inspectMappings(in.Pid) // The handle can have been mapped again since its first READ.
+		}
+		if opened.mayStore.Load() && read.isReadAhead() {
+			return errDeferredReadAhead
+		} else if opened.mayStore.Load() {
+			if source.isSizeStale {
+				go f.correctStaleSize(file)
+			}
+			return refusal
+		}
+	}
+	pages.recordRead(in.Offset, int(in.Size), data, source)
+	pages.limitBaselines(maxBaselines, func() {
+		f.synchronizeFile(file)
+		_ = f.cache.stores.waitForFile(f.cache.stores.lifetime, file.id) // The commits end with the same context.
+	})
+	return nil
+}
+
+// correctStaleSize follows a refused READ, which mlock and MAP_POPULATE repeat without limit. It waits for that READ's pages.
+func (f *fileSystem) correctStaleSize(file *node) {
+	if !file.isCorrectingSize.Swap(true) {
+		defer file.isCorrectingSize.Store(false)
+		_ = f.resetKernelSize(f.lifetime, file) // The next refusal repeats it.
+	}
+}
