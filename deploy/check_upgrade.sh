@@ -77,12 +77,7 @@ for node in "$@"; do
 done
 
 log_step "snapshot the old data under load"
-# The feature level rises shortly after the last server has reported its version.
-deadline=$((SECONDS + 30))
-until "$new" snapshot create upgraded --volume default; do
-  ((SECONDS < deadline))
-  sleep 1
-done
+"$new" snapshot create upgraded --volume default
 "$new" put -r tree /new
 sleep 3
 
@@ -131,9 +126,5 @@ check_histories
 "$new" put -r tree /grown
 for path in /grown /new default:@upgraded/old; do check_tree "$new" "$path"; done
 "$new" fsck
-if "$old" cluster --help | grep -q resize; then
-  check_tree "$old" /grown
-else # The first release does not know added shards.
-  { "$old" ls / 2>&1 || true; } | grep "upgrade this client"
-fi
+check_tree "$old" /grown
 log_step passed

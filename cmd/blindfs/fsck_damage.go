@@ -158,7 +158,7 @@ func resolveFoundPath(ctx context.Context, volume *client.Volume, found []byte) 
 
 func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, files []string) error {
 	snapshots, err := volume.opened.ListSnapshots(ctx)
-	if errors.Is(err, errcode.UnsupportedVersion) || isRemoved(err) {
+	if isRemoved(err) {
 		return nil
 	}
 	for _, snapshot := range snapshots {

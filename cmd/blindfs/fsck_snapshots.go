@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -43,9 +42,6 @@ func (s *fsckState) checkVolumeSnapshots(ctx context.Context, volume fsckVolume)
 		return err
 	}
 	snapshots, err := volume.opened.ListSnapshots(ctx)
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		return nil
-	}
 	for _, snapshot := range snapshots {
 		if slices.Contains(reportedNames, snapshot.Name) {
 			continue

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -27,7 +27,7 @@ func newHoldPlaceCommand(app *application) *cobra.Command {
 	}, func(command *cobra.Command, c snapshotCatalog, arguments []string) error {
 		reference, _, err := c.getReference(command.Context(), arguments[0])
 		if err == nil {
-			_, err = client.CallSnapshotMethod(command.Context(), c.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: reason})
+			_, err = session.CallCluster(command.Context(), c.Client.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: reason})
 		}
 		return err
 	})

@@ -101,7 +101,11 @@ func TestInterruptedForceRejoinReportsItsEffect(t *testing.T) {
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			_, err := metaclient.Call(ctx, metaclient.New(pool, cluster.GetMetaAddresses()), 0, wire.GetVolume, &wire.GetVolumeRequest{Name: simcluster.VolumeName})
+			meta := metaclient.New(pool, cluster.GetMetaAddresses())
+			_, err := meta.GetCluster(ctx)
+			if err == nil {
+				_, err = metaclient.Call(ctx, meta, 0, wire.GetVolume, &wire.GetVolumeRequest{Name: simcluster.VolumeName})
+			}
 			return err == nil
 		}
 		isolateCaller(t, cluster, 4*delay)

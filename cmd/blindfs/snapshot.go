@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -60,7 +61,7 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 		if len(arguments) > 0 {
 			request.Name = arguments[0]
 		}
-		_, err := client.CallSnapshotMethod(command.Context(), c.Client, wire.CreateSnapshot, request)
+		_, err := session.CallCluster(command.Context(), c.Client.Client, wire.CreateSnapshot, request)
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), escapeText(request.Name))
 		}
@@ -80,7 +81,7 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 			err = confirmDestruction(command, fmt.Sprintf("deleting snapshot %q", arguments[0]), arguments[0])
 		}
 		if err == nil {
-			_, err = client.CallSnapshotMethod(command.Context(), c.Client, wire.DeleteSnapshot, reference)
+			_, err = session.CallCluster(command.Context(), c.Client.Client, wire.DeleteSnapshot, reference)
 		}
 		return err
 	})
@@ -104,7 +105,7 @@ snapshot now and once in every interval, and then delete all but the newest COUN
 			return errcode.New(errcode.InvalidArgument, "--every is %v, expected a positive number of minutes", interval)
 		}
 		schedule := &wire.SnapshotSchedule{Volume: c.volume, IntervalSeconds: uint32(interval / time.Second), KeepCount: keepCount}
-		_, err := client.CallSnapshotMethod(command.Context(), c.Client, wire.SetSnapshotSchedule, schedule)
+		_, err := session.CallCluster(command.Context(), c.Client.Client, wire.SetSnapshotSchedule, schedule)
 		return err
 	})
 	command.Flags().DurationVar(&interval, "every", 0, "`interval` between snapshots, such as 15m or 24h")
@@ -140,7 +141,7 @@ type scheduleReport struct {
 }
 
 func (c snapshotCatalog) getReport(ctx context.Context) (*catalogReport, error) {
-	listing, err := client.CallSnapshotMethod(ctx, c.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: c.volume})
+	listing, err := session.CallCluster(ctx, c.Client.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: c.volume})
 	if err != nil {
 		return nil, err
 	}

@@ -2,13 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -55,10 +54,8 @@ func describeDeletion(volume *wire.Volume) string {
 
 func (c *connection) listDeletedVolumes(ctx context.Context) (volumes []*wire.Volume, err error) {
 	for request := (&wire.ListVolumesRequest{Deleted: true}); ; request.After = volumes[len(volumes)-1].Name {
-		page, err := client.CallSnapshotMethod(ctx, c.Client, wire.ListVolumes, request)
-		if errors.Is(err, errcode.UnsupportedVersion) {
-			return nil, nil
-		} else if err != nil || len(page.Volumes) == 0 {
+		page, err := session.CallCluster(ctx, c.Client.Client, wire.ListVolumes, request)
+		if err != nil || len(page.Volumes) == 0 {
 			return volumes, err
 		}
 		volumes = append(volumes, page.Volumes...)

@@ -7,32 +7,15 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // SnapshotsDirectoryName is the entry of the root under which front ends show snapshots.
 const SnapshotsDirectoryName = namespace.SnapshotsDirectoryName
 
-// CallSnapshotMethod calls the cluster group, or fails with UnsupportedVersion if a metadata server may not
-// know snapshots.
-func CallSnapshotMethod[Request, Response any](ctx context.Context, c *Client, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
-	ctx, cancel := c.WithTimeout(ctx)
-	defer cancel()
-	for _, getCluster := range []func(context.Context) (*wire.ClusterInfo, error){c.Meta().GetCluster, c.Meta().RefreshCluster} {
-		if info, err := getCluster(ctx); err != nil {
-			return nil, err
-		} else if info.Placement.MetaFeatureLevel >= format.FeatureLevel1 {
-			return session.CallCluster(ctx, c.Client, method, request)
-		}
-	}
-	return nil, errcode.New(errcode.UnsupportedVersion, "snapshots need feature level %d; upgrade every metadata server", format.FeatureLevel1)
-}
-
 // GetSnapshot describes the snapshot of a volume that has the given name.
 func (c *Client) GetSnapshot(ctx context.Context, volume uint64, name string) (*wire.SnapshotInfo, error) {
-	response, err := CallSnapshotMethod(ctx, c, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume, Name: name})
+	response, err := session.CallCluster(ctx, c.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume, Name: name})
 	if err != nil {
 		return nil, err
 	}
@@ -46,15 +29,11 @@ func (c *Client) GetSnapshot(ctx context.Context, volume uint64, name string) (*
 // administrator of the cluster and that person's devices once.
 func (c *Client) ApproveRelease(ctx context.Context, snapshot *wire.SnapshotReference, holdID uint64) (*wire.SnapshotInfo, error) {
 	request := &wire.ReleaseHoldRequest{Snapshot: snapshot, HoldId: holdID}
-	hasLevel, err := c.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if err != nil {
-		return nil, err
-	}
-	if identity := c.Config().Identity; hasLevel && identity != nil {
+	if identity := c.Config().Identity; identity != nil {
 		key := identity.VerifyingKey()
 		request.DeviceKey = key[:]
 	}
-	return CallSnapshotMethod(ctx, c, wire.ReleaseHold, request)
+	return session.CallCluster(ctx, c.Client, wire.ReleaseHold, request)
 }
 
 // CreateSnapshot records the whole volume as it is at one instant during the call.
@@ -62,12 +41,12 @@ func (v *Volume) CreateSnapshot(ctx context.Context, name string) (*wire.Snapsho
 	if err := v.opened.CheckLive(); err != nil {
 		return nil, err
 	}
-	return CallSnapshotMethod(ctx, v.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: uint64(v.opened.ID), Name: name, Token: rand.Uint64()})
+	return session.CallCluster(ctx, v.client.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: uint64(v.opened.ID), Name: name, Token: rand.Uint64()})
 }
 
 // ListSnapshots returns the volume's snapshots, oldest first.
 func (v *Volume) ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error) {
-	response, err := CallSnapshotMethod(ctx, v.client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: uint64(v.opened.ID)})
+	response, err := session.CallCluster(ctx, v.client.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: uint64(v.opened.ID)})
 	return response.GetSnapshots(), err
 }
 
@@ -75,7 +54,7 @@ func (v *Volume) ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error
 func (v *Volume) DeleteSnapshot(ctx context.Context, name string) error {
 	info, err := v.client.GetSnapshot(ctx, uint64(v.opened.ID), name)
 	if err == nil {
-		_, err = CallSnapshotMethod(ctx, v.client, wire.DeleteSnapshot, &wire.SnapshotReference{Volume: uint64(v.opened.ID), Name: name, Id: info.Id})
+		_, err = session.CallCluster(ctx, v.client.Client, wire.DeleteSnapshot, &wire.SnapshotReference{Volume: uint64(v.opened.ID), Name: name, Id: info.Id})
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func (v *Volume) ListIncompleteSnapshots(ctx context.Context) (names []string, e
 			names = append(names, info.Name)
 		}
 	}
-	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.UnsupportedVersion) {
+	if errors.Is(err, errcode.NotFound) {
 		return nil, nil
 	}
 	return names, err

@@ -72,5 +72,5 @@ func (v *Volume) TrimCaches() {
 	v.leases.Trim()
 }
 
-// HasReadLeases reports whether read leases are enabled, and the cluster supports them.
+// HasReadLeases reports whether read leases are enabled.
 func (v *Volume) HasReadLeases() bool { return v.leases.IsEnabled() }

@@ -88,7 +88,7 @@ func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.Snapsho
 		return nil, err
 	}
 	ctx, _ = metaclient.TrackEffects(ctx) // The snapshot ends with the session, so it is no effect for the caller.
-	return client.CallSnapshotMethod(ctx, b.client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
+	return session.CallCluster(ctx, b.client.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
 }
 
 // getSnapshot returns the fields that identify a snapshot.

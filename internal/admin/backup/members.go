@@ -42,12 +42,7 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	if err := review(approvals); err != nil {
 		return err
 	}
-	cluster, err := c.RefreshCluster(ctx)
-	if err != nil {
-		return err
-	}
-	confirmation := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true}
-	confirmation.HandlesPrivateEpoch = cluster.Placement.GetMetaFeatureLevel() >= format.FeatureLevel2
+	confirmation := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true, HandlesPrivateEpoch: true}
 	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, confirmation); err != nil {
 		return err
 	}

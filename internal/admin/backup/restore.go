@@ -46,12 +46,8 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	if err != nil {
 		return Summary{}, err
 	}
-	cluster, err := c.RefreshCluster(ctx)
-	if err != nil {
+	if _, err := c.RefreshCluster(ctx); err != nil { // Shards may have been added for this restore.
 		return Summary{}, err
-	}
-	if cluster.Placement.GetMetaFeatureLevel() < format.FeatureLevel2 {
-		return Summary{}, errcode.New(errcode.UnsupportedVersion, "the metadata servers would let revoked members read the restored volume; upgrade all of them before a restore")
 	}
 	firstSession, err := c.GetSessionID(ctx)
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -17,23 +16,17 @@ import (
 // request and reserve a recovery number, which lostStorageServers need not record. Only lostShards may restart empty.
 func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
 	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, LostShards: lostShards, PrepareOnly: true}
-	hasOlderServer := false
 	for _, address := range addresses {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})
 		if err != nil {
 			return fmt.Errorf("server %s: %w", address, err)
 		}
-		hasOlderServer = hasOlderServer || status.FeatureLevel < format.FeatureLevel2
 		// The operator may reach a server at another address than its peers do.
 		member := &wire.MetaMember{Name: status.Name, Address: address}
 		if index := slices.IndexFunc(status.Members, func(other *wire.MetaMember) bool { return other.Name == status.Name }); index >= 0 {
 			member = status.Members[index]
 		}
 		request.RunningMembers = append(request.RunningMembers, member)
-	}
-	if hasOlderServer { // It would refuse the other fields, and it prevents the recovery of a group.
-		_, err := sendForceRejoin(ctx, pool, addresses, &wire.ForceRejoinRequest{LostMembers: lostMembers})
-		return err
 	}
 	number, err := sendForceRejoin(ctx, pool, addresses, request)
 	if err != nil {

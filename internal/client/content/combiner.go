@@ -7,7 +7,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -64,7 +63,7 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 
 // requestDrain asks the leader to end the term of a closing client. A release would waste the copies that are sealed for it.
 func (c *combiner) requestDrain(ctx context.Context) (isAccepted bool) {
-	return c.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel2) && c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
+	return c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
 }
 
 // serveTerm reports whether the leader ended the term. It returns no error: the operations go back to their

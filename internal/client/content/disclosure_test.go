@@ -43,6 +43,7 @@ type modifiedServer struct {
 func startModifiedServer(t *testing.T, cluster *simcluster.Cluster) *modifiedServer {
 	s := &modifiedServer{cluster: cluster, pool: rpc.NewPool(cluster.NewClientConfig("forwarder").Network)}
 	s.handleSubmit, s.handleCommit = s.forwardSubmit, s.forwardCommit
+	s.pool.SetClusterID(cluster.ID)
 	server := rpc.NewServer(nil)
 	s.server = server
 	forwardMethod(server, s.pool, wire.GetCluster)

@@ -27,7 +27,7 @@ func (s *Store) AcquireEndLease(ctx context.Context, id format.FileID) (_ *EndLe
 	waitContext, cancel := t.file.Volume.Client.WithTimeout(ctx)
 	defer cancel()
 	for l.grant == nil {
-		reply, err := t.submit(waitContext, t.newSubmission(ctx, 0))
+		reply, err := t.submit(waitContext, t.newSubmission(0))
 		if err != nil {
 			t.operation.AbortInBackground()
 			return nil, err

@@ -16,16 +16,12 @@ const incompleteChunkBlocks = 1024
 // CopyIncomplete writes up to length bytes from offset on of a file that has lost commits in a recovery, as it was
 // before them. The lost commits may have superseded blocks, so it writes every byte before the first missing one.
 func (s *Store) CopyIncomplete(ctx context.Context, id format.FileID, writer io.Writer, offset, length int64) error {
-	allowsIncomplete, err := s.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if err != nil {
-		return err
-	}
 	f, end := s.getFile(id), offset+min(length, format.MaxFileSize-offset)
 	buffer := make([]byte, incompleteChunkBlocks*format.BlockSize)
 	var generation uint64
 	for first := getBlockIndex(offset); getBlockOffset(first) < end; first += incompleteChunkBlocks {
 		blocks := &wire.BlockRange{FirstBlock: first, BlockCount: uint32(min(incompleteChunkBlocks, format.MaxBlockCount-first))}
-		current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: allowsIncomplete})
+		current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: true})
 		if err != nil {
 			return err
 		}

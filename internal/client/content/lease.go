@@ -198,9 +198,6 @@ func (l *lease) sendRequest(ctx context.Context, request *wire.LeaseRequest) (is
 	defer cancel()
 	f := l.file
 	request.Volume, request.File, request.Lease, request.CombinerId = uint64(f.Volume.ID), f.ID[:], l.getID(), l.combinerID
-	if !f.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel2) {
-		request.IsCutOff, request.RefusedBlockCount = false, 0
-	}
 	reply, err := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
 	if reply.GetShouldYield() {
 		l.yield(errYielded)

@@ -27,21 +27,16 @@ type NameResolver func(context.Context) (format.FileID, error)
 type nameResolverKey struct{}
 
 // WithNameCheck returns a context whose mutations fail with ErrNameChanged if a conditional change of names has
-// taken their file from the path of resolve. Below format.FeatureLevel2 it has no effect.
+// taken their file from the path of resolve.
 func WithNameCheck(ctx context.Context, resolve NameResolver) context.Context {
 	return context.WithValue(ctx, nameResolverKey{}, resolve)
 }
 
 // enableNameCheck applies an enclosing WithNameCheck. Most files were never frozen, so it starts with a count of 0.
-func (t *transaction) enableNameCheck(ctx context.Context) error {
-	if ctx.Value(nameResolverKey{}) == nil || t.isCreation {
-		return nil
-	}
-	isSupported, err := t.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if isSupported {
+func (t *transaction) enableNameCheck(ctx context.Context) {
+	if ctx.Value(nameResolverKey{}) != nil && !t.isCreation {
 		t.expectedFreezes = &wire.FreezeCount{}
 	}
-	return err
 }
 
 // checkName resolves the path again after the shard has reported actual freezes, all of which have ended.

@@ -4,7 +4,6 @@ package content
 // server knows of those writes, so the client names its own commits in each link and rename.
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -51,20 +50,11 @@ func (f *file) recordOwnCommit(request *wire.CommitRequest, generation uint64) {
 }
 
 // RequireOwnCommits makes a link or rename fail with DataMissing if a recovery has lost a recorded commit to one of ids.
-func (s *Store) RequireOwnCommits(ctx context.Context, request *wire.ChangeNamespaceRequest, ids ...format.FileID) error {
-	var required []*wire.RequiredGeneration
+func (s *Store) RequireOwnCommits(request *wire.ChangeNamespaceRequest, ids ...format.FileID) {
 	for _, id := range ids {
 		generations, _ := s.engine.ownCommits.generations.Get(ownCommitKey{s.volume.ID, id})
 		for _, generation := range generations {
-			required = append(required, &wire.RequiredGeneration{File: id[:], Generation: generation})
+			request.RequiredGenerations = append(request.RequiredGenerations, &wire.RequiredGeneration{File: id[:], Generation: generation})
 		}
 	}
-	if len(required) == 0 {
-		return nil
-	}
-	isSupported, err := s.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if isSupported {
-		request.RequiredGenerations = required
-	}
-	return err
 }

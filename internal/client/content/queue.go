@@ -21,7 +21,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 	f, client := t.file, t.file.Volume.Client
 	waitContext, cancel := client.WithTimeout(ctx)
 	defer func() { cancel() }()
-	for request := t.newSubmission(ctx, f.combinerID.Load()); ; {
+	for request := t.newSubmission(f.combinerID.Load()); ; {
 		reply, err := t.submit(waitContext, request)
 		switch {
 		case err != nil:
@@ -34,7 +34,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 			return reply.SealedResult, nil
 		case reply.CombinerId != 0:
 			f.combinerID.Store(reply.CombinerId)
-			request = t.newSubmission(ctx, reply.CombinerId)
+			request = t.newSubmission(reply.CombinerId)
 		case reply.RefusedBlockCount != 0:
 			if err := t.checkSharedRefusal(waitContext, reply); err != nil {
 				return nil, err
@@ -48,7 +48,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 			if result, err := t.applyUnderLease(ctx, reply.Grant, request.CandidateId); err != nil || result.isApplied {
 				return result.sealedResult, err
 			}
-			request = t.newSubmission(ctx, 0)
+			request = t.newSubmission(0)
 		}
 		if reply.InProgress || reply.Grant != nil {
 			cancel()
@@ -71,7 +71,7 @@ func (t *transaction) submit(ctx context.Context, request *wire.SubmitRequest) (
 
 // newSubmission returns a request that carries the mutation for a combiner, unless combinerID is 0 or only
 // this client may apply it.
-func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wire.SubmitRequest {
+func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 	f, client := t.file, t.file.Volume.Client
 	request := &wire.SubmitRequest{
 		Volume:      uint64(f.Volume.ID),
@@ -82,13 +82,10 @@ func (t *transaction) newSubmission(ctx context.Context, combinerID uint64) *wir
 		RoundTripUs: client.GetRoundTripMicroseconds(),
 	}
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
-	if hasLevel2, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); hasLevel2 {
-		request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
-		request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
-			slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
-	}
-	isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1)
-	if isSupported && len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
+	request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
+	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
+		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
+	if len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
 			request.Queued = t.sealCopy(combinerID)
 		}

@@ -12,11 +12,7 @@ import (
 // ReferencesVersion reports whether the file's map names writeID for one of blocks. It reads no block, and
 // accepts an incomplete file.
 func (s *Store) ReferencesVersion(ctx context.Context, id format.FileID, blocks *wire.BlockRange, writeID []byte) (bool, error) {
-	allowsIncomplete, err := s.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if err != nil {
-		return false, err
-	}
-	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: allowsIncomplete})
+	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: true})
 	if err != nil {
 		return false, err
 	}

@@ -82,9 +82,7 @@ func (t *transaction) run(ctx context.Context) (offset int64, err error) {
 			return 0, err
 		}
 	}
-	if err := t.enableNameCheck(ctx); err != nil {
-		return 0, err
-	}
+	t.enableNameCheck(ctx)
 	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
 		return t.runAttempts(ctx) // A mutation without data may free space, so a full cluster must not delay it.
 	}

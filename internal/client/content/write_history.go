@@ -130,11 +130,8 @@ func (t *transaction) checkHistory(ctx context.Context) error {
 	if generation == 0 {
 		return nil
 	}
-	isSupported, err := t.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-	if isSupported {
-		t.requiredGeneration = generation
-	}
-	return err
+	t.requiredGeneration = generation
+	return nil
 }
 
 // extendHistory follows the attempt that has applied.

@@ -188,7 +188,7 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*Conflic
 		if err := l.openTable(ctx, reply.Table); err != nil {
 			return nil, err
 		}
-		kind = l.selectRetryKind(ctx, changes)
+		kind = l.selectRetryKind(changes)
 	}
 }
 

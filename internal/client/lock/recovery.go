@@ -51,11 +51,7 @@ func (l *lockedFile) attemptRecovery(ctx context.Context) error {
 // moveRecord is one attempt to store the held locks under sessionID. It also returns nil if it had to wait or lost
 // the compare-and-swap. l.sessionID is then unchanged, and the caller tries again.
 func (l *lockedFile) moveRecord(ctx context.Context, sessionID uint64) error {
-	canRecover, err := l.file.Volume.CanRecover(ctx)
-	if err != nil {
-		return err
-	}
-	if !canRecover {
+	if !l.file.Volume.IsRecoveryEnabled() {
 		return l.newLostError()
 	}
 	if err := l.readTable(ctx); err != nil {

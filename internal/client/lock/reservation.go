@@ -41,8 +41,6 @@ func (r *refusalCounts) recordResult(file format.FileID, conflict *Conflict) {
 // addReservation ignores errors, because no result depends on a reservation.
 func (c *Conflict) addReservation(ctx context.Context, request *wire.ReadLocksRequest) {
 	client := c.file.Volume.Client
-	if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); isSupported {
-		request.WaiterSession, _ = client.GetSessionID(ctx)
-		request.Reserve, request.RoundTripUs = c.shouldReserve, client.GetRoundTripMicroseconds()
-	}
+	request.WaiterSession, _ = client.GetSessionID(ctx)
+	request.Reserve, request.RoundTripUs = c.shouldReserve, client.GetRoundTripMicroseconds()
 }

@@ -27,9 +27,9 @@ const (
 )
 
 // selectRetryKind returns how to store changes after a refusal.
-func (l *lockedFile) selectRetryKind(ctx context.Context, changes []Lock) updateKind {
+func (l *lockedFile) selectRetryKind(changes []Lock) updateKind {
 	// Another client may use downgraded bytes at once, so such a change cannot be withdrawn.
-	if isSupported, _ := l.file.Volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); !isSupported || slices.ContainsFunc(changes, l.held.isDowngradedBy) {
+	if slices.ContainsFunc(changes, l.held.isDowngradedBy) {
 		return checkedUpdate
 	}
 	return tentativeUpdate

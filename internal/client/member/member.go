@@ -31,24 +31,9 @@ type Manager struct{ client *session.Client }
 // NewManager returns a Manager that acts with the identity of client.
 func NewManager(client *session.Client) *Manager { return &Manager{client: client} }
 
-// hasFeatureLevel2 reports whether every metadata server can change the members of a deleted volume.
-func (m *Manager) hasFeatureLevel2(ctx context.Context) (bool, error) {
-	if hasLevel, err := m.client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); hasLevel || err != nil {
-		return hasLevel, err
-	}
-	ctx, cancel := m.client.WithTimeout(ctx)
-	defer cancel()
-	info, err := m.client.Meta().RefreshCluster(ctx)
-	return info.GetPlacement().GetMetaFeatureLevel() >= format.FeatureLevel2, err
-}
-
-// openKeyring also finds a deleted volume if the cluster can, because an undeletion restores all roles.
+// openKeyring also finds a deleted volume, because an undeletion restores all roles.
 func (m *Manager) openKeyring(ctx context.Context, volume string) (*keyring.Keyring, error) {
-	includeDeleted, err := m.hasFeatureLevel2(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return m.client.OpenStoredKeyring(ctx, volume, includeDeleted)
+	return m.client.OpenStoredKeyring(ctx, volume, true)
 }
 
 // changeKeyring calls change with the current keyring of a volume, and again after each conflict.

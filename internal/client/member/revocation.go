@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -95,11 +94,6 @@ func (m *Manager) cancelInvitations(ctx context.Context, volume string, current 
 	if err != nil {
 		return err
 	}
-	// Below feature level 2, only all of a member's invitations can be cancelled.
-	canSelectDevice, err := m.hasFeatureLevel2(ctx)
-	if err != nil {
-		return err
-	}
 	cancelledKeys := map[string]bool{}
 	for _, invitation := range invitations {
 		joined, hasJoined := keyring.DescribeJoinedDevice(r.memberName, invitation)
@@ -107,9 +101,9 @@ func (m *Manager) cancelInvitations(ctx context.Context, volume string, current 
 		if isSelected {
 			r.deviceKeys = append(r.deviceKeys, joined.Key[:])
 		}
-		if isSelected && r.device != "" && canSelectDevice {
+		if isSelected && r.device != "" {
 			cancelledKeys[string(joined.Key[:])] = true
-		} else if isSelected || r.device == "" {
+		} else if r.device == "" {
 			cancelledKeys[""] = true
 		}
 	}
@@ -148,10 +142,6 @@ func (m *Manager) cancelInvitationsAbove(ctx context.Context, volume string, cur
 // RevokeInAllVolumes is Revoke in each volume that the client can list, deleted ones included. It calls report, one
 // call at a time, with each volume that had the member. It fails if a revoked device is left in any volume.
 func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device string, report func(volume string)) error {
-	includesDeleted, err := m.hasFeatureLevel2(ctx)
-	if err != nil {
-		return err
-	}
 	var (
 		calls        errgroup.Group
 		mutex        sync.Mutex
@@ -160,7 +150,7 @@ func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device str
 		deviceKeys   = map[string]bool{}
 	)
 	calls.SetLimit(maxConcurrentRevocations)
-	err = m.VisitStoredVolumes(ctx, func(volume *wire.Volume) error {
+	err := m.VisitStoredVolumes(ctx, func(volume *wire.Volume) error {
 		calls.Go(func() error {
 			r := &revocation{selection: selection{memberName, device}}
 			err := m.runRevocation(ctx, volume.Name, r)
@@ -169,14 +159,11 @@ func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device str
 			for _, key := range r.deviceKeys {
 				deviceKeys[string(key)] = true
 			}
-			switch isNotFound := errors.Is(err, errcode.NotFound); {
+			switch {
 			case err == nil:
 				revokedCount++
 				report(volume.Name)
-			case r.isAbsent || isNotFound && includesDeleted: // The latter volume was purged.
-			case isNotFound:
-				failures = append(failures, errcode.New(errcode.UnsupportedVersion,
-					"volume %q is deleted, and would readmit the member if it is undeleted; upgrade every metadata server and repeat the command", volume.Name))
+			case r.isAbsent || errors.Is(err, errcode.NotFound): // The latter volume was purged.
 			default:
 				failures = append(failures, fmt.Errorf("revoke in volume %q: %w", volume.Name, err))
 			}
@@ -188,7 +175,7 @@ func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device str
 	switch err = errors.Join(append(failures, err)...); {
 	case err == nil && revokedCount == 0:
 		return errcode.New(errcode.NotFound, "no volume has such a device of member %q", memberName)
-	case err == nil && includesDeleted:
+	case err == nil:
 		return m.checkDevicesAbsent(ctx, slices.Collect(maps.Keys(deviceKeys)))
 	}
 	return err
@@ -217,29 +204,16 @@ func (m *Manager) checkDevicesAbsent(ctx context.Context, deviceKeys []string) e
 // VisitStoredVolumes calls visit for each volume that the client can list, including those that are deleted and not
 // yet purged.
 func (m *Manager) VisitStoredVolumes(ctx context.Context, visit func(*wire.Volume) error) error {
-	requests := []*wire.ListVolumesRequest{{IncludeDeleted: true}}
-	if hasLevel, err := m.hasFeatureLevel2(ctx); err != nil {
-		return err
-	} else if !hasLevel {
-		requests = []*wire.ListVolumesRequest{{}}
-		if m.client.HasCachedMetaFeatureLevel(format.FeatureLevel1) {
-			requests = append(requests, &wire.ListVolumesRequest{Deleted: true})
-		}
-	}
-	for len(requests) > 0 {
-		page, err := session.CallCluster(ctx, m.client, wire.ListVolumes, requests[0])
-		if err != nil {
+	for request := (&wire.ListVolumesRequest{IncludeDeleted: true}); ; {
+		page, err := session.CallCluster(ctx, m.client, wire.ListVolumes, request)
+		if err != nil || len(page.Volumes) == 0 {
 			return err
-		}
-		if len(page.Volumes) == 0 {
-			requests = requests[1:]
 		}
 		for _, volume := range page.Volumes {
 			if err := visit(volume); err != nil {
 				return err
 			}
-			requests[0].After = volume.Name
+			request.After = volume.Name
 		}
 	}
-	return nil
 }

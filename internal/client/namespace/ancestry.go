@@ -43,14 +43,6 @@ func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(
 	if ancestry = ancestry.selectInnermost(); len(ancestry) == 0 {
 		return change(ctx)
 	}
-	if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); err != nil {
-		return err
-	} else if !isSupported { // A server of the first release would ignore the conditions.
-		if err := t.checkAncestry(ctx, ancestry); err != nil {
-			return err
-		}
-		return change(ctx)
-	}
 	for attemptCount := 1; ; attemptCount++ {
 		err := change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry, isAncestry: true}))
 		if !errors.Is(err, errcode.Conflict) || attemptCount == maxAncestryAttempts {

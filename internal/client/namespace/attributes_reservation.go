@@ -54,12 +54,7 @@ func (t *Tree) retryWithReservations(ctx context.Context, listIDs func() []forma
 
 // updateReservation completes and sends request. It ignores errors, because no result depends on a reservation.
 func (t *Tree) updateReservation(ctx context.Context, request *wire.ReserveInodeRequest) {
-	if isSupported, _ := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); !isSupported {
-		return
-	}
-	if isSupported, _ := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); isSupported {
-		request.RoundTripUs = t.volume.Client.GetRoundTripMicroseconds()
-	}
+	request.RoundTripUs = t.volume.Client.GetRoundTripMicroseconds()
 	if sessionID, err := t.volume.Client.GetSessionID(ctx); err == nil {
 		request.Volume, request.Session = uint64(t.volume.ID), sessionID
 		_, _ = session.Call(ctx, t.volume.Client, t.volume.Shard, wire.ReserveInode, request)

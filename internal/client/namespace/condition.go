@@ -21,9 +21,9 @@ type EntryCondition struct {
 	Name   string
 	// Expected is nil if the entry must not exist.
 	Expected *Info
-	// ChangeIndex, if not 0, is the one that the inode must have. Servers check it from format.FeatureLevel2 on.
+	// ChangeIndex, if not 0, is the one that the inode must have.
 	ChangeIndex uint64
-	// descendant, if set, is a directory that must lie below the inode. The same feature level applies.
+	// descendant, if set, is a directory that must lie below the inode.
 	descendant []byte
 }
 
@@ -44,12 +44,6 @@ type conditionKey struct{}
 func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change func(context.Context) error) error {
 	if len(conditions) == 0 {
 		return change(ctx)
-	}
-	// A server of the first release would ignore the conditions.
-	if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); err != nil {
-		return err
-	} else if !isSupported {
-		return errcode.New(errcode.UnsupportedVersion, "a conditional change needs feature level %d; upgrade every metadata server", format.FeatureLevel1)
 	}
 	sessionID, err := t.volume.Client.GetSessionID(ctx)
 	if err != nil {
@@ -108,16 +102,9 @@ func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire
 		if err != nil {
 			return err
 		}
-		encoded := &wire.EntryCondition{Key: key}
+		encoded := &wire.EntryCondition{Key: key, ChangeIndex: condition.ChangeIndex, Descendant: condition.descendant}
 		if condition.Expected != nil {
 			encoded.Child = condition.Expected.ID[:]
-		}
-		if condition.ChangeIndex != 0 || condition.descendant != nil {
-			if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
-				return err
-			} else if isSupported {
-				encoded.ChangeIndex, encoded.Descendant = condition.ChangeIndex, condition.descendant
-			}
 		}
 		request.Conditions = append(request.Conditions, encoded)
 	}

@@ -185,11 +185,7 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 			Type:             getInodeType(mode),
 			SealedAttributes: sealVersioned(keys.File(c.id), seal.PurposeAttributes, 1, padded).Sealed,
 			HoldToken:        c.holdToken,
-		}
-		if c.isFromSpare {
-			if create.IsFromSpare, err = t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
-				return err
-			}
+			IsFromSpare:      c.isFromSpare,
 		}
 		if c.name != nil {
 			create.SealedName = c.name.buildValue(keys, c.id).SealedName

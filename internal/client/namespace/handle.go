@@ -143,10 +143,7 @@ func (t *Tree) syncHolds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	canRecover, err := t.volume.CanRecover(ctx)
-	if err != nil {
-		return err
-	}
+	canRecover := t.volume.IsRecoveryEnabled()
 	batches := slices.Collect(slices.Chunk(t.handles.listUpdates(sessionID), wire.MaxHoldsPerRequest))
 	if len(batches) == 0 && canRecover && t.handles.retainedSession.Load() != sessionID {
 		batches = append(batches, nil) // CreateUnlinked adds a hold without asking for its retention.

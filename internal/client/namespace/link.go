@@ -31,7 +31,8 @@ func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, 
 		key, err := t.buildChangeKey(ctx, keys, entry)
 		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
-		return cmp.Or(err, t.contents.RequireOwnCommits(ctx, request, id))
+		t.contents.RequireOwnCommits(request, id)
+		return err
 	}, entry)
 	if err != nil {
 		return Info{}, err
@@ -101,7 +102,8 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 				rename.SourceValue = source.buildValue(keys, destinationChild)
 			}
 			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
-			return cmp.Or(err, t.contents.RequireOwnCommits(ctx, request, sourceChild, destinationChild))
+			t.contents.RequireOwnCommits(request, sourceChild, destinationChild)
+			return err
 		}, source, destination)
 		return err
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 // OpenHeld is Open, but returns only once the inode's hold is committed, so that no later pause of the
-// client loses the inode. From format.FeatureLevel2 on, it fails with FileDeleted if the inode was reclaimed before.
+// client loses the inode. It fails with FileDeleted if the inode was reclaimed before.
 func (t *Tree) OpenHeld(ctx context.Context, id format.FileID) (*Handle, error) {
 	handle := t.Open(id)
 	if t.volume.SnapshotID != 0 {
@@ -33,13 +33,7 @@ func (t *Tree) commitHold(ctx context.Context, file *openFile) error {
 	if err != nil {
 		return err
 	}
-	request := &wire.UpdateHoldsRequest{Volume: uint64(t.volume.ID), Session: sessionID}
-	if request.Retain, err = t.volume.CanRecover(ctx); err != nil {
-		return err
-	}
-	if request.RequireInodes, err = client.HasMetaFeatureLevel(ctx, format.FeatureLevel2); err != nil {
-		return err
-	}
+	request := &wire.UpdateHoldsRequest{Volume: uint64(t.volume.ID), Session: sessionID, Retain: t.volume.IsRecoveryEnabled(), RequireInodes: true}
 	// Only syncHolds may start a retention, because it records the one that ReleaseRetention must end.
 	if request.Retain && t.handles.retainedSession.Load() != sessionID {
 		if err := t.syncHolds(ctx); err != nil {

@@ -50,11 +50,6 @@ func (t *Tree) ReadDirectoryWithPositions(ctx context.Context, id format.FileID,
 	positioned = make([]PositionedEntry, len(entries))
 	var minPosition uint64
 	for i, hash := range hashes {
-		if len(hash) == 0 { // A server of the first release sends none.
-			if hash, err = t.findNameHash(ctx, entryName{id, entries[i].Name}); err != nil {
-				return nil, nil, err
-			}
-		}
 		if len(hash) != wire.NameHashSize {
 			return nil, nil, errcode.New(errcode.Corrupt, "name hash in directory %s has %d bytes, expected %d", id, len(hash), wire.NameHashSize)
 		}
@@ -62,19 +57,4 @@ func (t *Tree) ReadDirectoryWithPositions(ctx context.Context, id format.FileID,
 		minPosition = positioned[i].Position + 1
 	}
 	return positioned, next, nil
-}
-
-// findNameHash returns the hash under which an entry is stored.
-func (t *Tree) findNameHash(ctx context.Context, name entryName) ([]byte, error) {
-	ctx, cancel := t.volume.Client.WithTimeout(ctx)
-	defer cancel()
-	var key *wire.EntryKey
-	err := t.volume.Retry(ctx, func() (err error) {
-		key, err = t.buildChangeKey(ctx, t.volume.Keys(), name)
-		return err
-	})
-	if len(key.GetRetiredHashes()) > 0 {
-		return key.RetiredHashes, err
-	}
-	return key.GetNameHash(), err
 }

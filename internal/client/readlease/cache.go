@@ -8,10 +8,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -107,16 +105,13 @@ func New(volume *session.Volume) *Cache {
 	return c
 }
 
-// Enable starts to use leases, once every metadata server supports them. It is called at most once, and not for a
+// Enable starts to use leases. It is called at most once, and not for a
 // snapshot. The leases are released when the client is closed.
 func (c *Cache) Enable(clock Clock) {
 	c.EnablePins(clock)
-	c.volume.Client.StartTask(func(ctx context.Context) {
-		isSupported := c.waitForSupport(ctx) == nil
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.isEnabled = isSupported
-	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isEnabled = true
 }
 
 // EnablePins is called instead of Enable by a client that uses leases only through AcquirePin.
@@ -128,20 +123,6 @@ func (c *Cache) EnablePins(clock Clock) {
 		<-ctx.Done()
 		c.close(context.WithoutCancel(ctx))
 	})
-}
-
-// waitForSupport returns once every metadata server supports leases, or ctx has ended.
-func (c *Cache) waitForSupport(ctx context.Context) error {
-	client, backoff := c.volume.Client, retry.Backoff{Initial: 100 * time.Millisecond, Max: time.Minute}
-	for {
-		if isSupported, _ := client.HasMetaFeatureLevel(ctx, format.FeatureLevel1); isSupported {
-			return nil
-		}
-		if err := periodic.Sleep(ctx, backoff.NextDelay()); err != nil {
-			return err
-		}
-		_, _ = client.Meta().RefreshCluster(ctx) // The next attempt repeats a failed refresh.
-	}
 }
 
 // close tells the shards that no change needs to wait for this holder.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -63,20 +62,11 @@ type PinStatus struct {
 	Changed  <-chan struct{}
 }
 
-// AcquirePin waits for a lease on object. Below feature level 2, that takes until the object has been unchanged for a few
-// seconds. fetchVersion reads the object's current version.
+// AcquirePin waits for a lease on object. fetchVersion reads the object's current version.
 func (c *Cache) AcquirePin(ctx context.Context, object Object, fetchVersion func(context.Context) (Version, error)) (*Pin, error) {
 	client := c.volume.Client
 	for backoff := (retry.Backoff{Initial: time.Millisecond, Max: maxPinRetryDelay}); ; {
-		var version Version
-		isRequired, err := client.HasMetaFeatureLevel(ctx, format.FeatureLevel2)
-		if err == nil && !isRequired {
-			version, err = fetchVersion(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-		pin, err := c.tryPin(ctx, object, version, isRequired)
+		pin, err := c.tryPin(ctx, object)
 		if errors.Is(err, errPinRefused) { // A deleted object is refused too.
 			_, fetchErr := fetchVersion(ctx)
 			err = cmp.Or(fetchErr, err)
@@ -87,14 +77,11 @@ func (c *Cache) AcquirePin(ctx context.Context, object Object, fetchVersion func
 		if err := cmp.Or(periodic.Sleep(ctx, backoff.NextDelay()), client.CheckOpen()); err != nil {
 			return nil, err
 		}
-		if !isRequired {
-			_, _ = client.Meta().RefreshCluster(ctx) // The level may have risen. The next attempt repeats a failed refresh.
-		}
 	}
 }
 
 // tryPin returns nil and no error if the caller must try again.
-func (c *Cache) tryPin(ctx context.Context, object Object, version Version, isRequired bool) (*Pin, error) {
+func (c *Cache) tryPin(ctx context.Context, object Object) (*Pin, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := c.getShard(object)
@@ -104,10 +91,10 @@ func (c *Cache) tryPin(ctx context.Context, object Object, version Version, isRe
 		isRequested = false
 	}
 	if !isRequested {
-		e = c.addEntry(object, version)
+		e = c.addEntry(object, Version{})
 	}
 	if e.pin == nil {
-		e.pin = &pinState{isRequired: isRequired && !isRequested, changed: make(chan struct{})}
+		e.pin = &pinState{isRequired: !isRequested, changed: make(chan struct{})}
 		s.pins[e] = struct{}{}
 	}
 	pin := &Pin{s, object, e, e.pin}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/session"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -196,9 +195,7 @@ func (s *shard) runRenewals(ctx context.Context) {
 func (s *shard) renewLeases(ctx context.Context) {
 	s.mutex.Lock()
 	sendTime, incarnation, request := s.readClocks(), s.incarnation, s.newRenewal(wire.RenewReadLeasesRequest_RENEW)
-	if s.volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel2) {
-		request.DelayedTokens = s.takeDelayedTokens()
-	}
+	request.DelayedTokens = s.takeDelayedTokens()
 	if remaining := s.getRemainingTime(sendTime); remaining >= minPinnedTimeToWait || remaining >= minTimeToWait && len(s.pins) == 0 {
 		request.Action = wire.RenewReadLeasesRequest_RENEW_AND_WAIT
 	}

@@ -101,6 +101,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
 	cluster, err := c.meta.GetCluster(ctx)
+	if level := cluster.GetPlacement().GetFeatureLevel(); err == nil && level < format.MinFeatureLevel {
+		err = errcode.New(errcode.UnsupportedVersion, "the cluster is at feature level %d, but this client needs level %d; upgrade every server first", level, format.MinFeatureLevel)
+	}
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)

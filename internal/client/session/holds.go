@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -19,9 +18,7 @@ func (c *Client) UpdateHolds(ctx context.Context, shard uint32, request *wire.Up
 			c.holdSequence.CompareAndSwap(sequence, minSequence-1)
 			continue
 		}
-		if c.HasCachedMetaFeatureLevel(format.FeatureLevel2) {
-			request.Sequence = sequence + 1
-		}
+		request.Sequence = sequence + 1
 		response, err := Call(ctx, c, shard, wire.UpdateHolds, request)
 		if minSequence = response.GetMinSequence(); minSequence == 0 {
 			return err

@@ -67,7 +67,7 @@ func (c *Client) OpenKeyring(ctx context.Context, name string) (*keyring.Keyring
 	return c.OpenStoredKeyring(ctx, name, false)
 }
 
-// OpenStoredKeyring is OpenKeyring, but with includeDeleted, which needs feature level 2, it also finds a volume that
+// OpenStoredKeyring is OpenKeyring, but with includeDeleted it also finds a volume that
 // is deleted and not yet purged.
 func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDeleted bool) (*keyring.Keyring, error) {
 	// The head is read after the reply. If another client has advanced it meanwhile, an honest reply

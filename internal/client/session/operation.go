@@ -8,7 +8,6 @@ import (
 	"errors"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -129,8 +128,7 @@ func (o *Operation) Abandon(ctx context.Context, cause error) (sealedResult []by
 }
 
 func (o *Operation) newAbort() *wire.AbortRequest {
-	level := o.client.meta.GetCachedCluster().GetPlacement().GetMetaFeatureLevel()
-	return &wire.AbortRequest{Shard: o.shard, Operation: o.ID, SupportsAddedShards: level >= format.FeatureLevel1}
+	return &wire.AbortRequest{Shard: o.shard, Operation: o.ID, SupportsAddedShards: true}
 }
 
 // SendAbort returns once the operation cannot apply any more, or ctx has ended.

@@ -72,14 +72,6 @@ func (v *Volume) SetRecoveryEnabled(isEnabled bool) { v.isRecoveryEnabled.Store(
 // IsRecoveryEnabled returns the last argument of SetRecoveryEnabled.
 func (v *Volume) IsRecoveryEnabled() bool { return v.isRecoveryEnabled.Load() }
 
-// CanRecover reports whether recovery is enabled and the cluster supports it.
-func (v *Volume) CanRecover(ctx context.Context) (bool, error) {
-	if !v.IsRecoveryEnabled() {
-		return false, nil
-	}
-	return v.Client.meta.HasFeatureLevel(ctx, format.FeatureLevel1)
-}
-
 // Keys returns the keys of the newest keyring that v has loaded.
 func (v *Volume) Keys() *seal.Keys { return v.keys.Load() }
 

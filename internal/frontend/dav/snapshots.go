@@ -5,7 +5,6 @@ package dav
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"net/http"
 	"slices"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 const snapshotsPath = "/" + client.SnapshotsDirectoryName
@@ -50,7 +48,7 @@ func (e *exchange) isInSnapshots(name string) (bool, error) {
 		return false, nil
 	}
 	infos, err := e.volume.ListSnapshots(e.ctx)
-	if err == nil && len(infos) == 0 || errors.Is(err, errcode.UnsupportedVersion) {
+	if err == nil && len(infos) == 0 {
 		return false, newStatusError(http.StatusNotFound, "the volume has no snapshots")
 	}
 	return err == nil, err

@@ -105,7 +105,7 @@ type Server struct {
 // Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
 // program, and other users need fusermount3. The caller must call Serve.
 func Mount(ctx context.Context, volume *client.Volume, mountpoint string, options Options) (*Server, error) {
-	if err := cmp.Or(volume.CheckLeaseSupport(ctx), checkMountpoint(mountpoint)); err != nil {
+	if err := checkMountpoint(mountpoint); err != nil {
 		return nil, err
 	}
 	volume.EnableSpareFiles()

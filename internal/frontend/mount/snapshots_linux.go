@@ -7,7 +7,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"strings"
 	"sync"
@@ -152,7 +151,7 @@ func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeade
 func (h *snapshotHandler) lookUpSnapshotsDirectory(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
 	return h.handleNode(interrupt, header, func(ctx context.Context, _ *snapshotNode) error {
 		infos, err := h.volume.ListSnapshots(ctx)
-		if err == nil && len(infos) == 0 || errors.Is(err, errcode.UnsupportedVersion) {
+		if err == nil && len(infos) == 0 {
 			return errcode.NotFound
 		}
 		*out = fuse.EntryOut{NodeId: snapshotsNodeID, Attr: h.describeNode(nil)}

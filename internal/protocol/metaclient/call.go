@@ -37,7 +37,7 @@ const (
 // other servers after transient errors and while a server is silent or slow. A server that still follows
 // a silent leader forwards the request to it. No copy of the request is abandoned, so a handler may block
 // for long. When ctx ends, the error is Unavailable. A mutation that may have taken effect fails with
-// OutcomeUnknown instead, whatever the cause. From feature level 2 on, at most one of its copies applies.
+// OutcomeUnknown instead, whatever the cause. At most one of its copies applies.
 func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	if method.IsMutation() {
 		id, err := c.beginMutation(ctx)

@@ -152,11 +152,10 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 // map is sent only if it differs from the cached one.
 func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	known := c.GetCachedCluster().GetPlacement()
-	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch(), SupportsAddedShards: known.GetMetaFeatureLevel() >= format.FeatureLevel1}
-	info, _, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
-	if errors.Is(err, errcode.UnsupportedVersion) && !request.SupportsAddedShards {
-		request.SupportsAddedShards = true
-		info, _, err = route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch(), SupportsAddedShards: true}
+	info, address, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	if address != "" && errors.Is(err, errcode.InvalidArgument) { // The first release refuses supports_added_shards.
+		return nil, errcode.New(errcode.UnsupportedVersion, "metadata server %s is below feature level %d; upgrade every server first: %v", address, format.MinFeatureLevel, err)
 	}
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"errors"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -10,13 +9,10 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// beginMutation returns the ID by which the cluster group applies only one copy of a request. It is empty below feature level 2.
+// beginMutation returns the ID by which the cluster group applies only one copy of a request.
 func (c *Client) beginMutation(ctx context.Context) ([]byte, error) {
 	response, _, err := route(ctx, c, format.ClusterGroup, c.getLeader(format.ClusterGroup), wire.BeginMutation, &wire.Empty{})
-	if errors.Is(err, errcode.UnsupportedVersion) { // One server without the method keeps the cluster below that level.
-		return nil, nil
-	}
-	if size := len(response.GetMutationId()); size != 0 && size != rpc.MutationIDSize {
+	if size := len(response.GetMutationId()); err == nil && size != rpc.MutationIDSize {
 		return nil, errcode.New(errcode.Corrupt, "the mutation ID has %d bytes, expected %d", size, rpc.MutationIDSize)
 	}
 	return response.GetMutationId(), err

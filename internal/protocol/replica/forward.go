@@ -36,7 +36,7 @@ const (
 // hung one, so small puts then go to all three servers, which does not add to their writes.
 func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) bool {
 	switch {
-	case cluster.GetPlacement().GetFeatureLevel() < format.FeatureLevel1:
+	case cluster.GetPlacement().GetFeatureLevel() < format.MinFeatureLevel:
 		return false
 	case blockCount >= largePutBlocks:
 		return c.meta.IsOnWAN()

@@ -21,7 +21,7 @@ func (c *fakeCluster) putFragment(t *testing.T) error {
 
 func (c *fakeCluster) raiseFeatureLevel(t *testing.T) {
 	c.moveGroup([]uint32{0, 1, 2}, nil)
-	c.withLock(func() { c.placement.FeatureLevel = format.FeatureLevel1 })
+	c.withLock(func() { c.placement.FeatureLevel = format.MinFeatureLevel })
 	_, err := c.putBlock(t, 0) // It learns of the new map, and fetches the keys.
 	require.NoError(t, err)
 	time.Sleep(roundTrip)

@@ -298,7 +298,7 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	if h.kind == kindError {
 		remote := new(errorPayload)
 		err = remote.UnmarshalVTUnsafe(payload)
-		callErr = classifyRemoteError((*errcode.Error)(remote))
+		callErr = c.classifyRemoteError(call.method, (*errcode.Error)(remote))
 	} else {
 		err = call.response.UnmarshalVTUnsafe(payload)
 	}

@@ -12,7 +12,7 @@ import (
 
 // A cluster that is rebuilt from its backups keeps its certificates, so they cannot tell its nodes from those of its
 // predecessor. A Pool that knows its cluster ID announces it on each connection, and a Server of another cluster
-// refuses the requests that follow. Older releases ignore the announcement, as they do any unknown one-way request.
+// refuses the requests that follow. Releases below format.MinFeatureLevel announce nothing.
 const (
 	announcementMethodID = 0xfffd
 	announcementSize     = 8
@@ -26,6 +26,13 @@ var ErrOtherCluster = errors.New("the cluster IDs differ")
 // AllowOtherClusters exempts the method from the comparison of cluster IDs. It is part of the declaration.
 func (m *Method[Request, Response]) AllowOtherClusters() *Method[Request, Response] {
 	m.allowsOtherClusters = true
+	return m
+}
+
+// RequireClusterID declares that a caller has always fetched the cluster ID before. A server that has an ID then
+// refuses a caller that has announced none, because it runs an unsupported release.
+func (m *Method[Request, Response]) RequireClusterID() *Method[Request, Response] {
+	m.requiresClusterID = true
 	return m
 }
 
@@ -45,6 +52,12 @@ func (p *Pool) SetClusterID(clusterID uint64) {
 	}
 }
 
+func (p *Pool) hasClusterID() bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.clusterID != 0
+}
+
 // announceClusterID requires the pool's mutex.
 func (c *clientConn) announceClusterID() {
 	if c.pool.clusterID != 0 {
@@ -55,7 +68,10 @@ func (c *clientConn) announceClusterID() {
 }
 
 // classifyRemoteError returns the error of a call that the server answered with remote.
-func classifyRemoteError(remote *errcode.Error) error {
+func (c *clientConn) classifyRemoteError(method *descriptor, remote *errcode.Error) error {
+	if method.requiresClusterID && remote.Code == errcode.UnsupportedVersion && c.pool.hasClusterID() {
+		return errcode.New(errcode.Unavailable, "%s arrived before the announcement of the cluster ID", method.name)
+	}
 	if remote.Code != otherClusterCode {
 		return remote
 	}

@@ -22,6 +22,7 @@ type descriptor struct {
 	callerRoles []Role
 
 	allowsOtherClusters  bool
+	requiresClusterID    bool
 	allowsMetaForwarding bool
 	isMutation           bool
 	// mutationID is set only by a caller, with WithMutationID.

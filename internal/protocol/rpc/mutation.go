@@ -52,9 +52,6 @@ func (r *identifiedRequest) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	return offset + size, err
 }
 
-// AcceptMutationIDs must precede Serve. check runs before the handler of each request that has a mutation ID.
-func (s *Server) AcceptMutationIDs(check func(context.Context) error) { s.checkMutationID = check }
-
 // takeMutationID returns the request in payload. It binds the ID to the caller, the method and the request, so that
 // another request with the same ID cannot pass for one that was validated and applied.
 func (call *serverCall) takeMutationID(payload []byte) []byte {
@@ -71,17 +68,13 @@ type mutationIDKey struct{}
 
 // attachMutationID returns the handler's context.
 func (call *serverCall) attachMutationID(ctx context.Context) (context.Context, error) {
-	if call.handler.isMutation {
-		ctx = context.WithValue(ctx, hasProposedKey{}, &call.hasProposed)
-	}
-	check := call.conn.server.checkMutationID
 	switch {
-	case call.mutationID == nil:
+	case !call.handler.isMutation:
 		return ctx, nil
-	case check == nil:
-		return nil, errcode.New(errcode.UnsupportedVersion, "%s has a mutation ID, but the server accepts none", call.handler.name)
+	case call.mutationID == nil: // A delayed copy of the request could apply again.
+		return nil, errcode.New(errcode.UnsupportedVersion, "%s has no mutation ID; upgrade this client", call.handler.name)
 	}
-	return context.WithValue(ctx, mutationIDKey{}, call.mutationID), check(ctx)
+	return context.WithValue(context.WithValue(ctx, hasProposedKey{}, &call.hasProposed), mutationIDKey{}, call.mutationID), nil
 }
 
 // GetMutationID returns the bound mutation ID of the request that a handler serves, or nil.

@@ -26,7 +26,7 @@ func TestTransientErrorOfProposedMutationIsUnavailable(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				method := testMethod
 				if c.isMutation {
-					method = method.AsMutation()
+					method = method.AsMutation().WithMutationID(make([]byte, rpc.MutationIDSize))
 				}
 				method.Handle(f.server, func(ctx context.Context, _ rpc.Peer, _ *message) (*message, error) {
 					if c.isProposed {

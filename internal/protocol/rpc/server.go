@@ -39,8 +39,6 @@ type Server struct {
 	deliveredCalls sync.Map
 	// onOtherCluster is the argument of ObserveOtherClusters, or nil.
 	onOtherCluster func(Peer, uint64)
-	// checkMutationID is the argument of AcceptMutationIDs, or nil.
-	checkMutationID func(context.Context) error
 
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
 	mutex sync.Mutex

@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // progressInterval is how long a server receives without sending before it sends an unsolicited pong.
@@ -136,6 +137,8 @@ func (c *serverConn) admitRequest(h header, caller Peer, account *account) (*ser
 		return nil, errcode.New(errcode.PermissionDenied, "%q has role %s, but %s requires one of %v", caller.Name, caller.Role, handler.name, handler.callerRoles)
 	case !handler.allowsOtherClusters && c.isOtherCluster():
 		return nil, c.newOtherClusterError()
+	case handler.requiresClusterID && c.clusterID == 0 && c.server.clusterID.Load() != 0:
+		return nil, errcode.New(errcode.UnsupportedVersion, "%q runs a release below feature level %d; upgrade this client", caller.Name, format.MinFeatureLevel)
 	}
 	if err := c.checkSendQueue(); err != nil {
 		return nil, err

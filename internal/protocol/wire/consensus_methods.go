@@ -18,7 +18,7 @@ var (
 	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, ForceRejoinResponse](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
 )
 
-// Methods that change the topology. The leader of group 0 serves them, from feature level 1 on.
+// Methods that change the topology. The leader of group 0 serves them.
 var (
 	AddMetaServer  = rpc.NewMethod[MetaMember, Empty](103, "AddMetaServer", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	ResizeMetadata = rpc.NewMethod[ResizeMetadataRequest, Empty](105, "ResizeMetadata", rpc.RoleMeta, rpc.RoleClient).AsMutation()

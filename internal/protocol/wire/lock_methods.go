@@ -8,7 +8,7 @@ var (
 	ReadLocks   = rpc.NewMethod[ReadLocksRequest, LockTable](141, "ReadLocks", rpc.RoleMeta, rpc.RoleClient)
 )
 
-// GetServiceTime is served by the leader of the cluster group. It needs feature level 2.
+// GetServiceTime is served by the leader of the cluster group.
 var GetServiceTime = rpc.NewMethod[Empty, ServiceTime](149, "GetServiceTime", rpc.RoleMeta, rpc.RoleClient)
 
 // MaxLockRecordBytes limits LockRecord.sealed_locks.

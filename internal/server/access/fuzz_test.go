@@ -3,6 +3,7 @@ package access_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"io/fs"
 	"math"
@@ -23,6 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -90,6 +92,7 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 			administrator := newCaller(t, cluster, cluster.NewClientConfig("sessions"))
 			c := &caller{T: t, cluster: cluster, pool: rpc.NewPool(cluster.Net.NewHost("fuzzer", sender))}
 			defer c.pool.Close()
+			c.pool.SetClusterID(administrator.meta.GetCachedCluster().Placement.ClusterId)
 			for _, method := range methods {
 				c.sendRaw(method, arbitrary)
 			}
@@ -138,8 +141,13 @@ func (c *caller) sendRaw(method declaredMethod, encoded []byte) {
 	if method.serverRole == rpc.RoleStorage {
 		nodes = c.cluster.Storage[len(encoded)%len(c.cluster.Storage):]
 	}
+	rawMethod := rpc.NewMethod[wire.Empty, wire.Empty](method.id, method.name, method.serverRole)
+	if method.isMutation { // The highest initial count keeps the ID from expiring.
+		c.mutationCount++
+		rawMethod = rawMethod.WithMutationID(binary.BigEndian.AppendUint64(bytes.Repeat([]byte{0xff}, 8), c.mutationCount))
+	}
 	for _, node := range nodes {
-		_, err := rpc.NewMethod[wire.Empty, wire.Empty](method.id, method.name, method.serverRole).Call(ctx, c.pool, node.GetAddress(), request)
+		_, err := rawMethod.Call(ctx, c.pool, node.GetAddress(), request)
 		if err != nil {
 			assert.NotEqual(c, errcode.Internal, errcode.GetCode(err), "%s with request %x: %v", method.name, encoded[:min(len(encoded), 512)], err)
 		}
@@ -232,7 +240,7 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	mustSucceed(volume.ListSnapshots(ctx))
 	mustSucceed(volume.GetServiceTime(ctx))
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch", SnapshotName: "latest", BaseName: "base"}, io.Discard))
-	mustSucceed(client.CallSnapshotMethod(ctx, administrator, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
+	mustSucceed(session.CallCluster(ctx, administrator.Client, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
 	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: stored.Id, LimitBlocks: 1 << 40}))
 
 	// The hold is on another volume, because it would protect the first from DeleteVolume.
@@ -244,9 +252,9 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	stored, err = administrator.FetchVolume(ctx, "held")
 	require.NoError(t, err)
 	reference := &wire.SnapshotReference{Volume: stored.Id, Name: snapshot.Name, Id: snapshot.Id}
-	snapshot, err = client.CallSnapshotMethod(ctx, administrator, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
+	snapshot, err = session.CallCluster(ctx, administrator.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 	require.NoError(t, err)
-	mustSucceed(client.CallSnapshotMethod(ctx, administrator, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: snapshot.Hold.Id}))
+	mustSucceed(session.CallCluster(ctx, administrator.Client, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: snapshot.Hold.Id}))
 
 	clienttest.EnableReadLeases(volume)
 	mustSucceed(volume.Lookup(ctx, format.RootID, "file"))

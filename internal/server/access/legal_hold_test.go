@@ -27,7 +27,7 @@ func placeHold(t *testing.T, administrator *client.Client, name string) (approve
 	volume, err := administrator.FetchVolume(t.Context(), volumeName)
 	require.NoError(t, err)
 	reference := &wire.SnapshotReference{Volume: volume.Id, Name: name, Id: info.Id}
-	info, err = client.CallSnapshotMethod(t.Context(), administrator, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
+	info, err = session.CallCluster(t.Context(), administrator.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 	require.NoError(t, err)
 	return func(approver *client.Client) bool {
 		result, err := approver.ApproveRelease(t.Context(), reference, info.Hold.Id)

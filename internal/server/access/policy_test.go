@@ -44,16 +44,19 @@ const (
 // caller is a client that sends raw requests.
 type caller struct {
 	*testing.T
-	cluster *simcluster.Cluster
-	pool    *rpc.Pool
-	meta    *metaclient.Client
-	session uint64
+	mutationCount uint64
+	cluster       *simcluster.Cluster
+	pool          *rpc.Pool
+	meta          *metaclient.Client
+	session       uint64
 }
 
 func newCaller(t *testing.T, cluster *simcluster.Cluster, config client.Config) *caller {
 	c := &caller{T: t, cluster: cluster, pool: rpc.NewPool(config.Network)}
 	t.Cleanup(c.pool.Close)
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)
+	_, err := c.meta.GetCluster(t.Context())
+	require.NoError(t, err)
 	session, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
 	require.NoError(t, err)
 	c.session = session.Id
@@ -246,6 +249,7 @@ type declaredMethod struct {
 	serverRole   rpc.Role
 	requestType  protoreflect.MessageType
 	responseType protoreflect.MessageType
+	isMutation   bool
 }
 
 // listMethods returns the methods that callerRole may call. It reads the source of package wire, so that
@@ -253,7 +257,7 @@ type declaredMethod struct {
 func listMethods(t testing.TB, callerRole rpc.Role) (methods []declaredMethod) {
 	paths, err := filepath.Glob("../../protocol/wire/*.go")
 	require.NoError(t, err)
-	declaration := regexp.MustCompile(`rpc\.NewMethod\[(\w+), (\w+)\]\((\d+), "(\w+)", rpc\.Role(\w+),.*Role(?i)` + callerRole.String())
+	declaration := regexp.MustCompile(`rpc\.NewMethod\[(\w+), (\w+)\]\((\d+), "(\w+)", rpc\.Role(\w+),.*Role(?i)` + callerRole.String() + ".*")
 	packageName := new(wire.Empty).ProtoReflect().Descriptor().FullName().Parent()
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
@@ -264,7 +268,7 @@ func listMethods(t testing.TB, callerRole rpc.Role) (methods []declaredMethod) {
 			id, idErr := strconv.ParseUint(match[3], 10, 16)
 			serverRole, roleErr := rpc.ParseRole(strings.ToLower(match[5]))
 			require.NoError(t, errors.Join(typeErr, responseErr, idErr, roleErr))
-			methods = append(methods, declaredMethod{uint16(id), match[4], serverRole, requestType, responseType})
+			methods = append(methods, declaredMethod{uint16(id), match[4], serverRole, requestType, responseType, strings.Contains(match[0], ".AsMutation()")})
 		}
 	}
 	return methods

@@ -83,6 +83,7 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 		m.startEpoch = func(*wire.StartEpochRequest) error { return errcode.Internal }
 		m.serve(rpc.Peer{Role: rpc.RoleMeta, Name: "meta1"}, func(server *rpc.Server) {
 			forward(m, server, wire.GetCluster, "")
+			forward(m, server, wire.BeginMutation, "")
 			forward(m, server, wire.OpenSession, "")
 			forward(m, server, wire.RenewSession, "")
 			forward(m, server, wire.GetVolume, "")

@@ -38,8 +38,6 @@ type identityState struct {
 	current atomic.Pointer[wire.MetaIdentity]
 	// foreignCallers maps each other cluster ID to the first metadata server that has called with it.
 	foreignCallers sync.Map
-	// hasOlderPeer is set once a peer has proved to run a release without identities.
-	hasOlderPeer atomic.Bool
 }
 
 // identityReports has the answers of the other servers, by name.
@@ -86,29 +84,14 @@ func (n *Node) checkPeerIdentity(name string, clusterID, settingsDigest uint64) 
 	switch ownID := n.GetClusterID(); {
 	case ownID == 0:
 		return errcode.New(errcode.Unavailable, "metadata server %s waits: %v", n.self.name, cmp.Or(n.getRejoinBlocker(), errors.New("it has just started")))
-	case clusterID == 0 && n.minFeatureLevel.Load() < format.FeatureLevel2:
-		return nil
 	case clusterID == 0:
-		return errcode.New(errcode.UnsupportedVersion, "metadata server %s sends no cluster ID, but the cluster uses feature level %d; upgrade the server", name, n.minFeatureLevel.Load())
+		return errcode.New(errcode.UnsupportedVersion, "metadata server %s sends no cluster ID, so it runs a release below feature level %d; upgrade the server", name, format.MinFeatureLevel)
 	case clusterID != ownID:
 		return errcode.New(errcode.PermissionDenied, "metadata server %s belongs to cluster %d, but %s belongs to cluster %d", name, clusterID, n.self.name, ownID)
 	case settingsDigest != n.sender.SettingsDigest:
 		return errcode.New(errcode.PermissionDenied, "metadata servers %s and %s are configured with different founders or layouts", name, n.self.name)
 	}
 	return nil
-}
-
-// getUnboundSurveyResponse returns nil unless this server is unbound and has a peer of an older release. That tells its
-// cluster ID only while group 0 has a leader, whose election may need this report. An unbound directory has no log and no vote.
-func (n *Node) getUnboundSurveyResponse(request *wire.SurveyRequest) *wire.SurveyResponse {
-	if !n.identity.hasOlderPeer.Load() || n.GetClusterID() != 0 {
-		return nil
-	}
-	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation, FeatureLevel: n.sender.FeatureLevel}
-	for range cmp.Or(len(request.Topology.GetGroups()), n.config.GroupCount) {
-		response.Groups = append(response.Groups, &wire.GroupReport{Empty: true})
-	}
-	return response
 }
 
 func (n *Node) getIdentityReport() *wire.MetaIdentityReport {
@@ -137,7 +120,7 @@ func (n *Node) queryIdentities(ctx context.Context) identityReports {
 		}
 		isQueried[member] = true
 		calls.Go(func() {
-			report, err := n.queryIdentity(ctx, member)
+			report, err := wire.GetMetaIdentity.Call(ctx, n.config.Pool, member.Address, &wire.Empty{})
 			if err != nil || report.Identity.GetName() != member.Name || len(report.Topology.GetGroups()) == 0 || topology.Validate(report.Topology) != nil {
 				return
 			}
@@ -164,19 +147,6 @@ func (n *Node) queryIdentities(ctx context.Context) identityReports {
 	mutex.Unlock()
 	calls.Wait()
 	return reports
-}
-
-// queryIdentity takes the cluster ID of an older release from its placement map, and assumes equal settings.
-func (n *Node) queryIdentity(ctx context.Context, member Member) (*wire.MetaIdentityReport, error) {
-	report, err := wire.GetMetaIdentity.Call(ctx, n.config.Pool, member.Address, &wire.Empty{})
-	if !errors.Is(err, errcode.UnsupportedVersion) {
-		return report, err
-	}
-	n.identity.hasOlderPeer.Store(true)
-	info, err := wire.GetCluster.Call(ctx, n.config.Pool, member.Address, &wire.GetClusterRequest{SupportsAddedShards: true})
-	identity := n.newIdentity()
-	identity.Name, identity.ClusterId = member.Name, info.GetPlacement().GetClusterId()
-	return &wire.MetaIdentityReport{Identity: identity, Topology: n.GetTopology()}, err
 }
 
 // listWitnesses returns the servers that report the cluster of identity.
@@ -268,7 +238,7 @@ func (n *Node) selectCluster(reports identityReports) (*wire.MetaIdentityReport,
 	for _, report := range reports {
 		created.FounderNonces = append(created.FounderNonces, report.Identity.Nonce)
 	}
-	return &wire.MetaIdentityReport{Identity: created, MinFeatureLevel: format.FeatureLevel2}, nil
+	return &wire.MetaIdentityReport{Identity: created}, nil
 }
 
 // checkFounders returns nil if this server is to create a new cluster.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -119,9 +118,6 @@ func (n *Node) writeIdentity(identity *wire.MetaIdentity) error {
 
 // publishIdentity admits peers last, so that every message that the server sends has the ID.
 func (n *Node) publishIdentity(identity *wire.MetaIdentity) {
-	if len(identity.FounderNonces) > 0 { // The cluster has never had an older release.
-		n.RequireFeatureLevel(format.FeatureLevel2)
-	}
 	n.sender.ClusterId, n.sender.SettingsDigest = identity.ClusterId, getSettingsDigest(identity)
 	if n.config.OnClusterID != nil {
 		n.config.OnClusterID(identity.ClusterId)

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -150,9 +149,6 @@ func (g *Group) observeLeadership() {
 	}
 	g.leadership.Store(new(current))
 	g.healthyTickCount = 0
-	if getRecoveryNumber(g.term) > 0 {
-		g.node.RequireFeatureLevel(format.FeatureLevel2) // An older release does not call Recover.
-	}
 	if previous.isLeader {
 		g.endLeaderTerm()
 		g.rejectProposals(g.commitIndex, g.newNotLeaderError())

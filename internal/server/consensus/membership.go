@@ -180,7 +180,7 @@ func (n *Node) GetMembers() []Member { return n.getView().members }
 func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }
 
 // UpdateTopology commits the changes, if any, that modify makes to a copy of the topology. modify may be called
-// more than once. Only the leader of group 0 accepts it, and every server must support feature level 1.
+// more than once. Only the leader of group 0 accepts it.
 func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
 	g := n.Group(0)
 	for {

@@ -82,7 +82,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.RequireFeatureLevel(config.MinFeatureLevel)
+	n.RequireFeatureLevel(max(config.MinFeatureLevel, format.MinFeatureLevel))
 	n.sender = &wire.RaftSender{Incarnation: newLearnerID(), Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.initializeArchive(config.FS)

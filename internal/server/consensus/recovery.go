@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -114,8 +113,6 @@ func (g *Group) checkRecoverable(s survey) error {
 		case s.failures[name] != nil:
 			return fmt.Errorf("%w; it may have the newest commits of group %d: start it, or add it to --lost", s.failures[name], g.index)
 		case response == nil:
-		case response.FeatureLevel < format.FeatureLevel2:
-			return fmt.Errorf("the recovery of group %d needs feature level %d: upgrade metadata server %s", g.index, format.FeatureLevel2, name)
 		case !best.last.reaches(getLastPosition(response.Groups[g.index])):
 			best = &longerLogError{source: s.view.peers[name], last: getLastPosition(response.Groups[g.index])}
 		}

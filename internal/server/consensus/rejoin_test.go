@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -254,7 +256,8 @@ func TestReplaceMember(t *testing.T) {
 		pool := c.newClientPool()
 		defer pool.Close()
 		replace := func(name, address string) error {
-			_, err := wire.ReplaceMember.Call(t.Context(), pool, c.waitForLeader(c.servers, 0).name+":1", &wire.MetaMember{Name: name, Address: address})
+			id := binary.BigEndian.AppendUint64(make([]byte, 8), rand.Uint64())
+			_, err := wire.ReplaceMember.WithMutationID(id).Call(t.Context(), pool, c.waitForLeader(c.servers, 0).name+":1", &wire.MetaMember{Name: name, Address: address})
 			return err
 		}
 		c.commit("a")

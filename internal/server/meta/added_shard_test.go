@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -20,7 +20,7 @@ func TestAddedShardsElectLeadersWithoutFailedServer(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
 				time.Sleep(5 * time.Second)
-				_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5})
+				_, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5})
 				require.NoError(t, err)
 				f.Meta[index].Crash()
 				time.Sleep(5 * time.Second)
@@ -38,9 +38,9 @@ func TestMovedNewShardElectsLeaderBesideUnusableLink(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.Net.SetLinkFaults(f.Meta[1].Name, f.Meta[3].Name, simnet.Faults{MinDelay: 6 * time.Second})
 		time.Sleep(5 * time.Second)
-		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5, ReplicaCount: 3})
+		_, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: 5, ReplicaCount: 3})
 		require.NoError(t, err)
-		_, err = client.CallSnapshotMethod(t.Context(), f.administrator, wire.DrainServer, &wire.DrainServerRequest{Name: f.Meta[2].Name})
+		_, err = session.CallCluster(t.Context(), f.administrator.Client, wire.DrainServer, &wire.DrainServerRequest{Name: f.Meta[2].Name})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
 		_, err = f.volume.CreateSnapshot(t.Context(), "monday")

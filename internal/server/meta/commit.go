@@ -23,11 +23,8 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
-	if err == nil && (request.ExpectedFreezes != nil || request.RequiredGeneration != 0) && !s.features.HasLevel(format.FeatureLevel2) {
-		// The client has seen the level before this server's replica has, and sends the request again.
-		err = errcode.New(errcode.Unavailable, "expected_freezes and required_generation need feature level %d", format.FeatureLevel2)
-	}
 	if err == nil && (request.AllowOwnChanges || request.AttributeVersion != 0) && !s.features.HasLevel(format.FeatureLevel3) {
+		// The client has seen the level before this server's replica has, and sends the request again.
 		err = errcode.New(errcode.Unavailable, "allow_own_changes and attribute_version need feature level %d", format.FeatureLevel3)
 	}
 	if err == nil && !request.UseReserve {
@@ -131,47 +128,46 @@ func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, revoc
 // It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
 // revocationCount is the gate's at the commit's arrival. After a later revocation, the client must send the commit again.
 func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
-	request.RefuseReusedWriteIds = s.features.HasLevel(format.FeatureLevel2)
+	request.RefuseReusedWriteIds = true
 	request.RecordWriter = s.features.HasLevel(format.FeatureLevel3)
 	accessVersion := s.gate.GetVersion()
-	s.encodeCommit(target, request, answer.shares, func(command []byte, err error) {
-		if err == nil && s.gate.GetRevocationCount() != revocationCount {
-			err = errcode.New(errcode.Unavailable, "an administrator was revoked while the commit of file %x waited", request.File)
-		}
-		if err != nil {
-			finish(nil, err)
+	command, err := s.encodeCommit(target, request, answer.shares)
+	if err == nil && s.gate.GetRevocationCount() != revocationCount {
+		err = errcode.New(errcode.Unavailable, "an administrator was revoked while the commit of file %x waited", request.File)
+	}
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	target.group.ProposeAsync(command, func(result any, err error) {
+		if refusal, needsShare := result.(*content.ShareError); needsShare {
+			s.retryWithShare(target, request, revocationCount, refusal.Request, answer, finish)
 			return
 		}
-		target.group.ProposeAsync(command, func(result any, err error) {
-			if refusal, needsShare := result.(*content.ShareError); needsShare {
-				s.retryWithShare(target, request, revocationCount, refusal.Request, answer, finish)
-				return
+		conflict, isLeased := result.(*readlease.ConflictError)
+		if !isLeased {
+			finish(convertResult[wire.CommitResponse](result, err))
+			return
+		}
+		proposeAgain := func() {
+			if s.gate.GetVersion() == accessVersion {
+				s.proposeCommit(target, request, revocationCount, answer, finish)
+			} else { // The client sends the commit again, through the gate.
+				finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", request.File))
 			}
-			conflict, isLeased := result.(*readlease.ConflictError)
-			if !isLeased {
-				finish(convertResult[wire.CommitResponse](result, err))
-				return
+		}
+		s.commitTasks.Go(func() {
+			if err := target.leases.Recall(context.Background(), conflict, proposeAgain); err != nil {
+				finish(nil, err)
 			}
-			proposeAgain := func() {
-				if s.gate.GetVersion() == accessVersion {
-					s.proposeCommit(target, request, revocationCount, answer, finish)
-				} else { // The client sends the commit again, through the gate.
-					finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", request.File))
-				}
-			}
-			s.commitTasks.Go(func() {
-				if err := target.leases.Recall(context.Background(), conflict, proposeAgain); err != nil {
-					finish(nil, err)
-				}
-			})
 		})
 	})
 }
 
-// encodeCommit passes the command of a commit to done. If the commit can grow a file of a volume with a
+// encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a
 // quota, the command carries the shard's share of it, so that every replica decides alike. The share is
 // from shares, which may be nil, unless this server's replica of the cluster group is as new.
-func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares *wire.QuotaShares, done func([]byte, error)) {
+func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares *wire.QuotaShares) ([]byte, error) {
 	var limit uint64
 	var err error
 	if request.Edge != nil {
@@ -187,36 +183,9 @@ func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares
 	}
 	switch {
 	case err != nil:
-		done(nil, err)
+		return nil, err
 	case limit == 0:
-		done(encodeCommand(kindCommit, request))
-	case s.features.HasLevel(format.FeatureLevel2):
-		done(encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(target.Index), ShareVersion: &shares.Version}))
-	default:
-		target.encodeLimitedCommit(request, limit, done)
+		return encodeCommand(kindCommit, request)
 	}
-}
-
-// encodeLimitedCommit enforces a quota during an upgrade to feature level 2: the shard gets what the others are known to leave.
-func (s *shard) encodeLimitedCommit(request *wire.CommitRequest, limit uint64, done func([]byte, error)) {
-	readUsage := func(reader kv.Reader) uint64 { return content.GetUsedBlocks(reader, format.VolumeID(request.Volume)) }
-	s.usage.getBlockCounts(request.Volume, func(polledCounts []uint64, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		for index, used := range polledCounts {
-			other := s.node.Group(uint32(index + 1))
-			if other == s.group {
-				continue
-			}
-			if other.HasPermanentReplica() {
-				if current, err := readLocal(other, readUsage); err == nil {
-					used = current
-				}
-			}
-			limit -= min(limit, used)
-		}
-		done(encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: limit}))
-	})
+	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(target.Index), ShareVersion: &shares.Version})
 }

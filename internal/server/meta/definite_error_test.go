@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -50,7 +51,7 @@ func TestDefiniteErrorMeansNoEffect(t *testing.T) {
 					node.SetSyncDelay(time.Millisecond)
 				}
 				countAuditEntries := func() int {
-					audit, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ReadAudit, &wire.ReadAuditRequest{})
+					audit, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ReadAudit, &wire.ReadAuditRequest{})
 					require.NoError(t, err)
 					return len(audit.Entries)
 				}

@@ -109,7 +109,7 @@ func TestDeposedCoordinatorReturnsNoSnapshotThatLacksAShard(t *testing.T) {
 
 		var creation errgroup.Group
 		creation.Go(func() error {
-			_, err := wire.CreateSnapshot.Call(t.Context(), o.Pool(), leader.Address, &wire.CreateSnapshotRequest{Volume: volume, Token: 1, Session: session})
+			_, err := wire.CreateSnapshot.WithMutationID(make([]byte, rpc.MutationIDSize)).Call(t.Context(), o.Pool(), leader.Address, &wire.CreateSnapshotRequest{Volume: volume, Token: 1, Session: session})
 			return err
 		})
 		<-probed

@@ -15,7 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
-// readHistories linearizably sets the history of each of files, all shards in parallel. It needs feature level 2.
+// readHistories linearizably sets the history of each of files, all shards in parallel.
 func (s *Server) readHistories(ctx context.Context, volume format.VolumeID, files []*wire.NamedContents) error {
 	byShard := map[uint32][]*wire.NamedContents{}
 	for _, named := range files {

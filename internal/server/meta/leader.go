@@ -30,7 +30,7 @@ type stepFunc func(ctx context.Context) (more bool, err error)
 func (s *Server) runSteps(ctx context.Context, group uint32, name string, step stepFunc) {
 	for range periodic.ImmediateTicks(ctx, s.config.PollInterval) {
 		var err error
-		for more := true; more && err == nil && ctx.Err() == nil; {
+		for more := s.features.CheckMinLevel() == nil; more && err == nil && ctx.Err() == nil; {
 			more, err = step(ctx)
 		}
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Overloaded) {
@@ -83,7 +83,7 @@ func (l *shardLeader) proposeStep(ctx context.Context, kind commandKind, message
 // enableStripeRecords switches the shard in its log, so that all replicas change the encoding at the same entry.
 func (l *shardLeader) enableStripeRecords(ctx context.Context) (bool, error) {
 	isEnabled, err := readLocal(l.group, content.AreStripeRecordsEnabled)
-	if err != nil || isEnabled || !l.server.features.HasLevel(format.FeatureLevel1) {
+	if err != nil || isEnabled {
 		return false, err
 	}
 	return false, l.proposeStep(ctx, kindEnableStripeRecords, &wire.Empty{})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -21,18 +20,11 @@ const maxLockWait = 2 * time.Second
 func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
 	accessVersion := s.gate.GetVersion()
 	key, err := lock.Validate(request)
-	if request.PreviousSession != 0 && !s.features.HasLevel(format.FeatureLevel1) {
-		err = errcode.New(errcode.UnsupportedVersion, "previous_session needs feature level %d", format.FeatureLevel1)
-	}
-	if (request.AllowTentative || request.Freeze) && !s.features.HasLevel(format.FeatureLevel1) {
-		// The client has seen the level before this server's replica has, and sends the request again.
-		err = errcode.New(errcode.Unavailable, "allow_tentative and freeze need feature level %d", format.FeatureLevel1)
-	}
 	if err != nil {
 		reply(nil, err)
 		return
 	}
-	request.CountFreeze = request.Freeze && s.features.HasLevel(format.FeatureLevel2)
+	request.CountFreeze = request.Freeze
 	command, err := encodeCommand(kindUpdateLocks, request)
 	if err != nil {
 		reply(nil, err)
@@ -173,8 +165,7 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 		if err != nil || slices.ContainsFunc(factsByShard, func(facts *wire.ShardFacts) bool { return !facts.SessionExpired }) {
 			return false, err
 		}
-		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: l.server.features.HasLevel(format.FeatureLevel1)}
-		command.CheckTentative = l.server.features.HasLevel(format.FeatureLevel2)
+		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: true, CheckTentative: true}
 		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
 			return false, err
 		}

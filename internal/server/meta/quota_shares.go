@@ -1,6 +1,6 @@
 package meta
 
-// From feature level 2 on, the cluster group divides a quota into one share per shard. Each commit carries its
+// The cluster group divides a quota into one share per shard. Each commit carries its
 // shard's share and the version of the division, and cannot grow the shard's usage beyond that share. A share is
 // lowered only after its shard has fenced all earlier versions, and never below the usage at that fence. So the
 // total stays within the quota however far a replica lags.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -157,7 +158,7 @@ func checkConcurrentExtensions(t *testing.T, options simcluster.Options, check f
 	options.ConfigureMeta = func(config *meta.Config) { config.ShardCount = 4 }
 	runSnapshotTest(t, options, func(t *testing.T, f snapshotFixture) {
 		const limitBlocks, fileCount = 1000, 32
-		_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
+		_, err := session.CallCluster(t.Context(), f.administrator.Client, wire.SetQuota, &wire.Quota{Volume: f.volumeID, LimitBlocks: limitBlocks})
 		require.NoError(t, err)
 		for _, node := range f.Meta {
 			node.SetSyncDelay(10 * time.Millisecond)

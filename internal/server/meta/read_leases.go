@@ -37,23 +37,10 @@ func readObjectVersion(reader kv.Reader, volume format.VolumeID, object readleas
 	return readlease.Version{Number: inode.GetChangeIndex(), ChangeTimeNs: inode.GetChangeTimeNs()}, inode.GetLinkCount() > 0
 }
 
-// parseLeaseShard is parseShard for a request about read leases.
-func (s *Server) parseLeaseShard(ctx context.Context, index uint32) (*shard, error) {
-	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
-		return nil, err
-	}
-	return s.parseShard(ctx, index)
-}
-
 func (s *Server) handleAcquireReadLeases(ctx context.Context, _ rpc.Peer, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
-	target, err := s.parseLeaseShard(ctx, request.Shard)
+	target, err := s.parseShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(request.Requested, (*wire.ReadLease).GetIsRequired) {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-			return nil, err
-		}
 	}
 	if target.group.CheckSpace() != nil {
 		request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool { return !lease.GetIsRequired() })
@@ -62,7 +49,7 @@ func (s *Server) handleAcquireReadLeases(ctx context.Context, _ rpc.Peer, reques
 }
 
 func (s *Server) handleRenewReadLeases(ctx context.Context, _ rpc.Peer, request *wire.RenewReadLeasesRequest) (*wire.RenewReadLeasesResponse, error) {
-	target, err := s.parseLeaseShard(ctx, request.Shard)
+	target, err := s.parseShard(ctx, request.Shard)
 	if err != nil {
 		return nil, err
 	}

@@ -36,17 +36,12 @@ type laggingShardScenario struct {
 	dropsAppends atomic.Bool
 	// isShardPinned keeps commits from changing contentShard.
 	isShardPinned atomic.Bool
-	// maxFeatureLevel, unless it is nil, applies to the metadata servers that start later.
-	maxFeatureLevel *uint32
 }
 
 func runWithLaggingShard(t *testing.T, test func(s *laggingShardScenario)) {
-	(&laggingShardScenario{}).runTest(t, test)
-}
-
-func (s *laggingShardScenario) runTest(t *testing.T, test func(s *laggingShardScenario)) {
+	s := &laggingShardScenario{}
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
-		config.ShardCount, config.Cluster.MaxFeatureLevel = laggingShardCount, s.maxFeatureLevel
+		config.ShardCount = laggingShardCount
 	}}
 	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
 		switch request := request.(type) {

@@ -5,7 +5,6 @@ package meta
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -72,8 +71,7 @@ func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.Storag
 	merged = &wire.RecoveryNumber{}
 	var failedNames []string
 	for index, server := range servers {
-		// A server of an older release has not run in a recovered cluster.
-		if failure := failures[index]; failure != nil && !errors.Is(failure, errcode.UnsupportedVersion) {
+		if failure := failures[index]; failure != nil {
 			failedNames, err = append(failedNames, server.Name), fmt.Errorf("%s: %w", server.Name, failure)
 		}
 		merged.Number, merged.MetaNames = max(merged.Number, responses[index].GetNumber()), append(merged.MetaNames, responses[index].GetMetaNames()...)

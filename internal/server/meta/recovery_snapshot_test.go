@@ -10,10 +10,9 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/backup"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -21,7 +20,7 @@ import (
 // addShardWithFile makes the added shard the one that lags.
 func (s *laggingShardScenario) addShardWithFile() {
 	s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
-	_, err := client.CallSnapshotMethod(s.Context(), s.admin, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: laggingShardCount + 1})
+	_, err := session.CallCluster(s.Context(), s.admin.Client, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ShardCount: laggingShardCount + 1})
 	require.NoError(s, err)
 	time.Sleep(time.Minute)
 	s.connect()
@@ -90,15 +89,11 @@ func TestSnapshotThatPredatesARecoveredShardIsIntact(t *testing.T) {
 
 // A snapshot of feature level 1 has no shard count, so the added shard may have lost it.
 func TestDiffOfSnapshotWithoutShardCountComparesTrees(t *testing.T) {
-	(&laggingShardScenario{maxFeatureLevel: new(uint32(format.FeatureLevel1))}).runTest(t, func(s *laggingShardScenario) {
-		info, err := s.volume.CreateSnapshot(s.Context(), "old")
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		require.NoError(s, findClusterLeader(s, s.cluster).CreateFirstSnapshotAtLevel1(s.Context(), s.fetchVolumeID(), "old"))
+		info, err := s.admin.GetSnapshot(s.Context(), s.fetchVolumeID(), "old")
 		require.NoError(s, err)
 		require.Zero(s, info.ShardCount)
-		s.maxFeatureLevel = nil
-		for _, node := range s.cluster.Meta {
-			node.Crash()
-			node.Start()
-		}
 		s.addShardWithFile()
 		s.loseMajority()
 		paths, err := s.listDifferences("old")

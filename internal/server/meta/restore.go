@@ -19,7 +19,7 @@ func (s *Server) handleRestoreWindow(ctx context.Context, _ rpc.Peer, request *w
 		return nil, err
 	}
 	request.Window.State.ClearWriter() // An older client's backup keeps it as unknown fields.
-	request.CountBlocks = s.features.HasLevel(format.FeatureLevel2)
+	request.CountBlocks = true
 	return s.proposeRestore(ctx, request.Id, s.getFileShard(key.File), kindRestoreWindow, request)
 }
 
@@ -40,7 +40,7 @@ func (s *Server) setMinContents(ctx context.Context, request *wire.RestoreEntrie
 	var files []*wire.NamedContents
 	for _, entry := range request.Entries {
 		inode := entry.View.Inode
-		if inode.MinContents = nil; inode.Type == wire.Inode_FILE && s.features.HasLevel(format.FeatureLevel2) {
+		if inode.MinContents = nil; inode.Type == wire.Inode_FILE {
 			inodes, files = append(inodes, inode), append(files, &wire.NamedContents{File: entry.View.File})
 		}
 	}

@@ -14,6 +14,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,6 @@ type Server struct {
 	router    *routing.Router
 	// shards has an element for each group of node but the cluster group. getShard reads it.
 	shards      [topology.MaxGroupCount]*shard
-	usage       *usageCache
 	relay       *relay.Relay
 	commitTasks workers.Group
 	shareQueues shareQueues
@@ -91,7 +91,6 @@ func Start(config Config) (*Server, error) {
 		pool:      rpc.NewPool(config.Network),
 		proxyPool: rpc.NewPool(config.Network),
 		rpcServer: rpc.NewServer(config.Logger),
-		usage:     newUsageCache(),
 		failed:    make(chan error, 1),
 	}
 	listener, err := s.openListenerAndNode(s.newNodeConfig(featureLevel))
@@ -114,7 +113,6 @@ func Start(config Config) (*Server, error) {
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
-	s.goroutines.Go(func() { s.pollUsage(ctx) })
 	s.goroutines.Go(func() { s.preventDowngrade(ctx) })
 	s.goroutines.Go(func() {
 		select {
@@ -200,7 +198,7 @@ func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
 // registerServices installs every handler and leader task.
 func (s *Server) registerServices() {
 	config := &s.config
-	s.gate = access.NewGate(s.rpcServer, cluster.NewAccessSource(s.node.Group(format.ClusterGroup)), config.Logger)
+	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
 	s.gate.IsRevoked = s.isAdministratorRevoked
 	wire.ListRevokedAdministrators.Handle(s.rpcServer, s.handleListRevokedAdministrators)
 	wire.RefreshMetaAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
@@ -234,6 +232,12 @@ func (s *Server) registerServices() {
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)
 	})
+}
+
+// readAccess is the source of the gate, which admits only rescue requests before its first answer.
+func (s *Server) readAccess(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	answer, err := cluster.NewAccessSource(s.node.Group(format.ClusterGroup))(ctx, query)
+	return answer, cmp.Or(s.features.CheckMinLevel(), err)
 }
 
 // followPlacement keeps the relay's placement map as new as this server's replica of it, and the

@@ -61,6 +61,7 @@ func runWithCluster(t *testing.T, test func(c *testCluster)) {
 		pool := rpc.NewPool(c.network.NewHost("client", rpc.Peer{Role: rpc.RoleClient, Name: "client"}))
 		defer pool.Close()
 		c.client = metaclient.New(pool, addresses)
+		pool.SetClusterID(mustCall(c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{}).Placement.ClusterId)
 		mustCall(c, format.ClusterGroup, wire.CreateVolume, &wire.Volume{Id: testVolume, Name: "volume", BlockSize: format.BlockSize})
 		test(c)
 	})

@@ -18,9 +18,6 @@ import (
 
 // findSessionRecords returns those of sessions that have a lock, pin or hold in volume, in any shard.
 func (s *Server) findSessionRecords(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error) {
-	if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-		return nil, err
-	}
 	sessionsByShard := make([][]uint64, s.router.GetShardCount())
 	var queries errgroup.Group
 	for index := range sessionsByShard {

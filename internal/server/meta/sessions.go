@@ -13,13 +13,10 @@ import (
 )
 
 func (l *shardLeader) copyLiveSessions(ctx context.Context) (bool, error) {
-	isRetaining := l.server.features.HasLevel(format.FeatureLevel2)
 	return false, l.copyFromCluster(ctx, kindSetLiveSessions, session.GetVersion, cluster.GetSessionsVersion,
 		func(reader kv.Reader) rpc.Message {
 			sessions := cluster.GetLiveSessions(reader)
-			if isRetaining {
-				sessions.ServiceTimeNs = max(int64(cluster.GetServiceTime(reader)), 1)
-			}
+			sessions.ServiceTimeNs = max(int64(cluster.GetServiceTime(reader)), 1)
 			return sessions
 		})
 }

@@ -23,7 +23,6 @@ type shard struct {
 	queues *combine.Coordinator
 	leases *readlease.Keeper
 
-	usage            *usageCache
 	feedCache        *content.FeedCache
 	lockWatchers     lock.Watchers
 	lockReservations reservation.Table[content.FileKey]
@@ -44,7 +43,7 @@ func (s *Server) addShard(group *consensus.Group) {
 	}
 	layout := s.getShardLayout(group.Index())
 	added := &shard{
-		Shard: layout, node: s.node, group: group, usage: s.usage, queues: combine.NewCoordinator(layout, group, s.config.Logger),
+		Shard: layout, node: s.node, group: group, queues: combine.NewCoordinator(layout, group, s.config.Logger),
 		feedCache: layout.NewFeedCache(maxCachedChanges / int(min(s.router.GetShardCount(), typicalReplicaCount))),
 	}
 	added.leases = added.newLeaseKeeper()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -81,7 +82,7 @@ func TestTemporarySnapshotHasTimeOfItsFreeze(t *testing.T) {
 			node.SetSyncDelay(syncDelay)
 		}
 		startTime := time.Now()
-		info, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: f.volumeID, Session: sessionID})
+		info, err := session.CallCluster(t.Context(), f.administrator.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: f.volumeID, Session: sessionID})
 		require.NoError(t, err)
 		require.WithinRange(t, time.Unix(0, info.TimeNs), startTime.Add(2*syncDelay), time.Now().Add(-syncDelay))
 	})

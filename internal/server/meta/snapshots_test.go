@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -43,13 +44,13 @@ func (f snapshotFixture) listSnapshots(t *testing.T) []*wire.SnapshotInfo {
 
 func (f snapshotFixture) placeHold(t *testing.T, info *wire.SnapshotInfo) *wire.ReleaseHoldRequest {
 	reference := &wire.SnapshotReference{Volume: f.volumeID, Name: info.Name, Id: info.Id}
-	held, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
+	held, err := session.CallCluster(t.Context(), f.administrator.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 	require.NoError(t, err)
 	return &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: held.Hold.Id}
 }
 
 func (f snapshotFixture) setSchedule(t *testing.T, keepCount uint32) {
-	_, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: f.volumeID, IntervalSeconds: 60, KeepCount: keepCount})
+	_, err := session.CallCluster(t.Context(), f.administrator.Client, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: f.volumeID, IntervalSeconds: 60, KeepCount: keepCount})
 	require.NoError(t, err)
 }
 
@@ -97,16 +98,16 @@ func TestReleaseNeedsTwoEarlierAdministrators(t *testing.T) {
 		release := f.placeHold(t, info)
 		alias, _ := f.AddMember(f.administrator, simcluster.VolumeName, "alias", wire.Role_ADMIN)
 		for index, approver := range []*client.Client{alias, alice, alice, alias} {
-			_, err = client.CallSnapshotMethod(ctx, approver, wire.ReleaseHold, release)
+			_, err = session.CallCluster(ctx, approver.Client, wire.ReleaseHold, release)
 			require.Equal(t, approver == alice, err == nil, "approval %d: %v", index, err)
 			require.ErrorIs(t, f.volume.DeleteSnapshot(ctx, "held"), errcode.PermissionDenied)
 			require.ErrorIs(t, f.administrator.DeleteVolume(ctx, simcluster.VolumeName), errcode.PermissionDenied)
 		}
-		_, err = client.CallSnapshotMethod(ctx, f.administrator, wire.ReleaseHold, release)
+		_, err = session.CallCluster(ctx, f.administrator.Client, wire.ReleaseHold, release)
 		require.NoError(t, err)
 
 		f.placeHold(t, info)
-		info, err = client.CallSnapshotMethod(ctx, alice, wire.ReleaseHold, release)
+		info, err = session.CallCluster(ctx, alice.Client, wire.ReleaseHold, release)
 		require.NoError(t, err)
 		require.Empty(t, info.Hold.ReleaseApprovedBy, "a delayed approval does not count for a later hold")
 	})
@@ -133,12 +134,12 @@ func TestDeletedVolumeIsClosedAndLaterPurged(t *testing.T) {
 
 		for index, delay := range []time.Duration{shortUndeletePeriod - time.Second, purgeDelay + 2*time.Second} {
 			time.Sleep(delay)
-			deleted, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
+			deleted, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
 			require.NoError(t, err)
 			require.Len(t, deleted.Volumes, 1-index)
 		}
 		time.Sleep(30 * time.Second)
-		status, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.GetStatus, &wire.Empty{})
+		status, err := session.CallCluster(t.Context(), f.administrator.Client, wire.GetStatus, &wire.Empty{})
 		require.NoError(t, err)
 		require.Equal(t, []uint64{0, 0, 0}, []uint64{status.StoredBytes, status.SnapshotBlocks, status.SnapshotCount})
 	})

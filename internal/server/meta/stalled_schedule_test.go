@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -16,7 +16,7 @@ import (
 func TestScheduleAtSnapshotLimitIsUnhealthy(t *testing.T) {
 	runSnapshotTest(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, f snapshotFixture) {
 		getStatus := func() *wire.ClusterStatus {
-			status, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.GetStatus, &wire.Empty{})
+			status, err := session.CallCluster(t.Context(), f.administrator.Client, wire.GetStatus, &wire.Empty{})
 			require.NoError(t, err)
 			return status
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
@@ -34,7 +34,7 @@ func (f snapshotFixture) applyClockOffsets(offsets ...time.Duration) {
 }
 
 func (f snapshotFixture) countDeletedVolumes(t *testing.T) int {
-	deleted, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
+	deleted, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true})
 	require.NoError(t, err)
 	return len(deleted.Volumes)
 }
@@ -81,7 +81,7 @@ func TestScheduledSnapshotsAreAudited(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		name := f.listSnapshots(t)[0].Name
 		time.Sleep(time.Minute + time.Second)
-		audit, err := client.CallSnapshotMethod(t.Context(), f.administrator, wire.ReadAudit, &wire.ReadAuditRequest{})
+		audit, err := session.CallCluster(t.Context(), f.administrator.Client, wire.ReadAudit, &wire.ReadAuditRequest{})
 		require.NoError(t, err)
 		entries := slices.DeleteFunc(audit.Entries, func(entry *wire.AuditEntry) bool { return entry.SnapshotName != name })
 		require.Len(t, entries, 2)

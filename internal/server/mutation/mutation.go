@@ -1,5 +1,5 @@
 // Package mutation makes each request of an rpc.Method.AsMutation apply at most once in the cluster group, however
-// late a copy of it arrives. It needs feature level 2.
+// late a copy of it arrives.
 //
 // A client obtains an ID before it sends the first copy. The Raft entry that makes the change records that ID in the
 // same transaction, and a later entry with the same ID changes nothing. Only the newest records are kept. So an ID

@@ -19,7 +19,7 @@ const maxDigestAttempts = 4
 // matchDigest reports whether this server stores exactly what the maps reference in a group. It takes
 // time in proportion to the group's recent changes. A mismatch proves nothing, and leads to a listing.
 func (s *Server) matchDigest(ctx context.Context, group uint32) (bool, error) {
-	if s.assignment.Load().MetaFeatureLevel < format.FeatureLevel1 || s.store.GetGroupStats()[group].FragmentCount == 0 {
+	if s.store.GetGroupStats()[group].FragmentCount == 0 {
 		return false, nil
 	}
 	var previous format.Digest

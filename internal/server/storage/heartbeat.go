@@ -93,5 +93,8 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 	if response.Placement == nil {
 		return nil
 	}
+	if level := response.Placement.MetaFeatureLevel; level < format.MinFeatureLevel {
+		return errcode.New(errcode.Unavailable, "the cluster is at feature level %d, but storage server %q needs level %d; upgrade every metadata server", level, s.config.Name, format.MinFeatureLevel)
+	}
 	return s.installAssignment(ctx, newAssignment(response.Placement, response.ShardCount, s.config.Name))
 }

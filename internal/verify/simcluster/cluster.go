@@ -56,6 +56,8 @@ type Options struct {
 // start and stop servers.
 type Cluster struct {
 	Net *simnet.Net
+	// ID is the cluster ID, which a pool must announce before it opens a session or a volume.
+	ID uint64
 	// Meta holds the servers meta1, meta2 and so on, and Storage holds storage1, storage2 and so on.
 	Meta, Storage []*Node
 
@@ -97,7 +99,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.StorageCount {
 		c.AddStorage()
 	}
-	require.NoError(t, c.Dial("administrator", nil).CreateVolume(t.Context(), VolumeName))
+	administrator := c.Dial("administrator", nil)
+	require.NoError(t, administrator.CreateVolume(t.Context(), VolumeName))
+	c.ID = administrator.Meta().GetCachedCluster().Placement.ClusterId
 	return c
 }
 

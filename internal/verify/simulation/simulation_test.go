@@ -180,6 +180,7 @@ func (s *simulation) startCluster() {
 		node.SetSyncDelay(s.syncDelay)
 	}
 	s.pool = rpc.NewPool(s.cluster.NewClientConfig("monitor").Network)
+	s.pool.SetClusterID(s.cluster.ID)
 	s.meta = metaclient.New(s.pool, s.cluster.GetMetaAddresses())
 	s.t.Cleanup(s.pool.Close)
 	s.t.Cleanup(s.background.Wait)

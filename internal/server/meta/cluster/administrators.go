@@ -28,7 +28,7 @@ func encodeAdministratorKey(name string) []byte { return append([]byte{prefixAdm
 
 // noteAdministrator records peer if it is a new administrator. After a failure, its next connection does.
 func (s *service) noteAdministrator(ctx context.Context, peer rpc.Peer) {
-	if peer.Role != rpc.RoleClient || peer.IsMember || !s.features.HasLevel(format.FeatureLevel2) {
+	if peer.Role != rpc.RoleClient || peer.IsMember {
 		return
 	}
 	isRecorded := false
@@ -44,7 +44,7 @@ func (s *service) noteAdministrator(ctx context.Context, peer rpc.Peer) {
 }
 
 func (s *service) handleRecordAdministrator(ctx context.Context, caller rpc.Peer, request *wire.RecordAdministratorRequest) (*wire.Empty, error) {
-	if err := cmp.Or(s.config.Router.CheckCaller(caller), validateName("administrator name", request.Name), s.features.RequireLevel(ctx, format.FeatureLevel2)); err != nil {
+	if err := cmp.Or(s.config.Router.CheckCaller(caller), validateName("administrator name", request.Name)); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{RecordAdministrator: request.Name}).err
@@ -70,7 +70,7 @@ func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, 
 		return nil, err
 	}
 	return response, s.group.ReadLocal(func(reader kv.Reader) error {
-		response.IsUnknown = s.features.HasLevel(format.FeatureLevel2) && reader.Get(encodeAdministratorKey(request.Name)) == nil
+		response.IsUnknown = reader.Get(encodeAdministratorKey(request.Name)) == nil
 		if response.IsUnknown {
 			revoked := readRevokedAdministrators(reader)
 			scanPrefix(reader, []byte{prefixAdministrator}, nil, func(name, _ []byte) bool {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
@@ -14,11 +13,8 @@ import (
 const barrierTimeout = 5 * time.Second
 
 // commitBarriers returns once each command that any group's leader has proposed has applied or never will, except in
-// the shards that it returns. Below feature level 2 it does nothing.
+// the shards that it returns.
 func (s *service) commitBarriers(ctx context.Context) (unconfirmedShards []uint32, err error) {
-	if !s.features.HasLevel(format.FeatureLevel2) {
-		return nil, nil
-	}
 	if err := s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err; err != nil {
 		return nil, err
 	}

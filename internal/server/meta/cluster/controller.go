@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -53,10 +54,10 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		// The server is not registered, and stops when it sees the cluster ID.
 		return response, nil
 	}
-	if request.FeatureLevel < placementMap.FeatureLevel {
+	if level := max(placementMap.FeatureLevel, format.MinFeatureLevel); request.FeatureLevel < level {
 		// This code stops a storage server of any release.
 		return nil, errcode.New(errcode.InvalidArgument, "storage server %q supports feature level %d, but the cluster uses level %d; upgrade the server",
-			request.Name, request.FeatureLevel, placementMap.FeatureLevel)
+			request.Name, request.FeatureLevel, level)
 	}
 	if request.PlacementEpoch != placementMap.Epoch {
 		response.Placement = placementMap

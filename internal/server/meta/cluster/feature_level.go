@@ -50,6 +50,15 @@ func (g *FeatureGate) RequireLevel(ctx context.Context, level uint32) error {
 	return errcode.New(errcode.UnsupportedVersion, "the request needs feature level %d, but the cluster is at level %d; upgrade every metadata server", level, g.getCachedLevel())
 }
 
+// CheckMinLevel fails with Unavailable while the local placement map is that of a release below format.MinFeatureLevel.
+// A server of such a release could still apply the log, so this one serves no client and runs no background task.
+func (g *FeatureGate) CheckMinLevel() error {
+	if g.HasLevel(format.MinFeatureLevel) || g.placementMap.Load() == nil {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "the cluster is below feature level %d, and serves once every metadata server runs this release", format.MinFeatureLevel)
+}
+
 func (g *FeatureGate) getCachedLevel() uint32 { return g.placementMap.Load().GetMetaFeatureLevel() }
 
 func (g *FeatureGate) refreshCache(reader kv.Reader) error {
@@ -63,17 +72,21 @@ func (g *FeatureGate) refreshCache(reader kv.Reader) error {
 // fields of the map because replicas of every release store those, known or not, and all nodes follow it.
 func (s *service) raiseMetaFeatureLevel(ctx context.Context) {
 	gate := NewFeatureGate(s.node)
+	areKeysRetired := false
 	for range periodic.Ticks(ctx, s.config.TickInterval) {
-		if gate.HasLevel(format.CurrentFeatureLevel) && s.retireRestoredKeys(ctx) == nil {
+		// A recovery and a leader of level 2 raise the level without retiring the keys first.
+		areKeysRetired = areKeysRetired || gate.HasLevel(format.MinFeatureLevel) && s.retireRestoredKeys(ctx) == nil
+		if areKeysRetired && gate.HasLevel(format.CurrentFeatureLevel) {
 			return
 		}
 		level, err := s.queryMetaFeatureLevel(ctx)
-		if err != nil || gate.HasLevel(level) {
+		// The keys are retired first, because the cluster serves as soon as it has format.MinFeatureLevel.
+		if err != nil || level < format.MinFeatureLevel || gate.HasLevel(level) || s.retireRestoredKeys(ctx) != nil {
 			continue
 		}
 		err = s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
 			previous := next.MetaFeatureLevel
-			next.MetaFeatureLevel = level
+			next.MetaFeatureLevel, next.FeatureLevel = level, max(next.FeatureLevel, format.MinFeatureLevel)
 			return level > previous, nil
 		})
 		if err == nil {
@@ -113,7 +126,7 @@ func raiseFeatureLevel(placementMap *wire.PlacementMap, heartbeats map[string]he
 			return slices.Contains(placement.ListHolders(group), uint32(index))
 		}
 		if !server.Down || slices.ContainsFunc(placementMap.Groups, isHolder) {
-			level = min(level, heartbeats[server.Name].featureLevel)
+			level = min(level, max(heartbeats[server.Name].featureLevel, format.MinFeatureLevel))
 		}
 	}
 	if changed = level > placementMap.FeatureLevel; changed {

@@ -45,20 +45,20 @@ func TestNewClusterHasCurrentFeatureLevel(t *testing.T) {
 
 func TestFeatureLevelWaitsForEveryServerAndNeverDecreases(t *testing.T) {
 	runGroup(t, cluster.Options{}, func(g *testGroup) {
-		const level = format.CurrentFeatureLevel
-		// A leader of the first release stores a map without levels, and goes down.
+		const level, oldLevel = format.CurrentFeatureLevel, format.MinFeatureLevel
+		// A leader of the previous release stores a map, and goes down.
 		oldMap, oldLeader := g.runStorageServers(), g.findLeader()
-		oldMap.Epoch, oldMap.MetaFeatureLevel, oldMap.FeatureLevel = oldMap.Epoch+1, 0, 0
+		oldMap.Epoch, oldMap.MetaFeatureLevel, oldMap.FeatureLevel = oldMap.Epoch+1, oldLevel, oldLevel
 		_, err := g.nodes[oldLeader].Group(format.ClusterGroup).Propose(g.Context(), wire.MustMarshal(&wire.ClusterCommand{SetPlacement: oldMap}))
 		require.NoError(g, err)
 		g.net.Isolate(oldLeader)
-		require.Zero(g, g.runStorageServers(level, level, 0).MetaFeatureLevel)
+		require.EqualValues(g, oldLevel, g.runStorageServers(level, level, oldLevel).MetaFeatureLevel)
 		gate := cluster.NewFeatureGate(g.nodes[g.findLeader()])
 		require.ErrorIs(g, gate.RequireLevel(g.Context(), level), errcode.UnsupportedVersion)
 
 		g.net.Heal()
-		require.Zero(g, g.runStorageServers(level, level, 0).FeatureLevel, "one storage server is not upgraded")
-		require.Zero(g, g.runStorageServers(level, level).FeatureLevel, "that server is down, but holds groups")
+		require.EqualValues(g, oldLevel, g.runStorageServers(level, level, oldLevel).FeatureLevel, "one storage server is not upgraded")
+		require.EqualValues(g, oldLevel, g.runStorageServers(level, level).FeatureLevel, "that server is down, but holds groups")
 		require.True(g, gate.HasLevel(level))
 		require.EqualValues(g, level, g.runStorageServers(level, level, level).FeatureLevel)
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -158,7 +157,7 @@ func (s *service) handleCancelInvitations(ctx context.Context, peer rpc.Peer, qu
 		return nil, err
 	}
 	if len(query.DeviceKey) > 0 {
-		if err := cmp.Or(validateToken("device_key", query.DeviceKey), s.features.RequireLevel(ctx, format.FeatureLevel2)); err != nil {
+		if err := validateToken("device_key", query.DeviceKey); err != nil {
 			return nil, err
 		}
 	}

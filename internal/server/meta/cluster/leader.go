@@ -9,7 +9,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -90,16 +89,17 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 	if epoch == 0 {
 		return s.createPlacement(ctx)
 	}
+	if err := s.features.CheckMinLevel(); err != nil {
+		return err
+	}
 	if err := s.recordServiceTime(ctx); err != nil {
 		return err
 	}
 	if err := s.expireSessions(ctx, current); err != nil {
 		return err
 	}
-	if s.features.HasLevel(format.FeatureLevel2) {
-		if err := s.recordSilences(ctx, current, nil); err != nil {
-			return err
-		}
+	if err := s.recordSilences(ctx, current, nil); err != nil {
+		return err
 	}
 	if err := s.maintainPlacement(ctx, current); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -154,10 +153,5 @@ func (s *service) handlePlaceHold(ctx context.Context, peer rpc.Peer, request *w
 
 func (s *service) handleReleaseHold(ctx context.Context, peer rpc.Peer, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
 	request.IsMember = peer.IsMember
-	if len(request.DeviceKey) > 0 {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-			return nil, err
-		}
-	}
 	return s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_ReleaseHold{ReleaseHold: request}})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -20,9 +19,7 @@ const kindMutation = 1
 func (s *service) handleBeginMutation(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.BeginMutationResponse, error) {
 	response := &wire.BeginMutationResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
-		if s.loadPlacement(reader).GetMetaFeatureLevel() >= format.FeatureLevel2 {
-			response.MutationId = mutation.NewID(reader)
-		}
+		response.MutationId = mutation.NewID(reader)
 		return nil
 	})
 }

@@ -86,9 +86,6 @@ func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer
 	if err := s.config.Router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
-	if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-		return nil, err
-	}
 	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{ShardRecovery: recovery}).err
 }
 

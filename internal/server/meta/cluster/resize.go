@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -19,15 +18,8 @@ import (
 // opens them: storage servers follow their change feeds, and clients create files in them.
 
 func (s *service) handleResizeMetadata(ctx context.Context, _ rpc.Peer, request *wire.ResizeMetadataRequest) (*wire.Empty, error) {
-	placementMap, err := s.readPlacement(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if placementMap.FeatureLevel < format.FeatureLevel1 {
-		return nil, errcode.New(errcode.UnsupportedVersion, "the request needs feature level %d; upgrade every metadata and storage server", format.FeatureLevel1)
-	}
 	reports := s.queryMetaServers(ctx)
-	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
+	return &wire.Empty{}, s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 		if request.ReplicaCount != 0 {
 			if err := topology.CheckReplicaCount(request.ReplicaCount, len(topology.ListActiveServers(next))); err != nil {
 				return err

@@ -39,11 +39,6 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 }
 
 func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
-	if request.Begin != "" || request.Publish != nil || request.Confirm {
-		if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel2); err != nil {
-			return nil, err
-		}
-	}
 	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
 	encoded, err := request.MarshalVT()
 	if err != nil {

@@ -22,7 +22,7 @@ func applyRetireRestoredKey(tx kv.Writer, id uint64) {
 	}
 }
 
-// retireRestoredKeys makes each such volume read-only until its confirmation. It needs feature level 2.
+// retireRestoredKeys makes each such volume read-only until its confirmation. Every member must support feature level 2.
 func (s *service) retireRestoredKeys(ctx context.Context) error {
 	var ids []*wire.RestoreID
 	err := s.group.Read(ctx, func(reader kv.Reader) error {

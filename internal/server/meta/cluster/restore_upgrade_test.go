@@ -19,7 +19,7 @@ func TestUpgradeRetiresKeyOfUnconfirmedRestore(t *testing.T) {
 			require.NoError(g, err)
 		}
 		proposeRestore := func(request *wire.RestoreRequest) { propose(append([]byte{0}, wire.MustMarshal(request)...)) }
-		oldMap.Epoch, oldMap.MetaFeatureLevel, oldMap.FeatureLevel = oldMap.Epoch+1, format.FeatureLevel1, format.FeatureLevel1
+		oldMap.Epoch, oldMap.MetaFeatureLevel, oldMap.FeatureLevel = oldMap.Epoch+1, 1, 1
 		propose(wire.MustMarshal(&wire.ClusterCommand{SetPlacement: oldMap}))
 		for index, name := range []string{"confirmed", "unconfirmed"} {
 			id := &wire.RestoreID{Volume: uint64(1 + index), Backup: 1}

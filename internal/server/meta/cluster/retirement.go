@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -15,12 +14,12 @@ import (
 
 // isRetired reports whether a storage server is down and holds no group. Such a server gets no access
 // lease until a heartbeat marks it up, so once its last lease has expired, revocations need not wait
-// for it. Metadata servers below FeatureLevel1 would still grant it one.
+// for it.
 func isRetired(placementMap *wire.PlacementMap, index uint32) bool {
 	isHolder := func(group *wire.PlacementGroup) bool {
 		return slices.Contains(group.Servers, index) || slices.Contains(group.PreviousServers, index)
 	}
-	return placementMap.Servers[index].Down && placementMap.MetaFeatureLevel >= format.FeatureLevel1 && !slices.ContainsFunc(placementMap.Groups, isHolder)
+	return placementMap.Servers[index].Down && !slices.ContainsFunc(placementMap.Groups, isHolder)
 }
 
 // mayHoldLease reports whether a storage server can still be serving members from its cache of roles.
@@ -56,9 +55,6 @@ func (current *leader) trackRetirements(placementMap *wire.PlacementMap) (change
 
 func (s *service) handleRemoveServer(ctx context.Context, _ rpc.Peer, request *wire.RemoveServerRequest) (*wire.Empty, error) {
 	if err := validateName("server name", request.Name); err != nil {
-		return nil, err
-	}
-	if err := NewFeatureGate(s.node).RequireLevel(ctx, format.FeatureLevel1); err != nil {
 		return nil, err
 	}
 	if isMeta, err := s.isMetaServer(ctx, request.Name); err != nil {

@@ -119,7 +119,6 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	for index := range s.creationLocks {
 		s.creationLocks[index] = make(chan struct{}, 1)
 	}
-	server.AcceptMutationIDs(func(ctx context.Context) error { return s.features.RequireLevel(ctx, format.FeatureLevel2) })
 	wire.BeginMutation.Handle(server, s.handleBeginMutation)
 	wire.GetCluster.Handle(server, s.handleGetCluster)
 	wire.OpenSession.Handle(server, s.handleOpenSession)

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -46,9 +45,6 @@ func advanceServiceTime(tx kv.Writer, proposed time.Duration) time.Duration {
 
 // getProposedServiceTime returns the service time for a new command.
 func (s *service) getProposedServiceTime() time.Duration {
-	if !s.features.HasLevel(format.FeatureLevel2) {
-		return 0
-	}
 	current := s.leader.Load()
 	if current == nil {
 		return 1 // The stored time applies.
@@ -82,7 +78,7 @@ func (s *service) recordServiceTime(ctx context.Context) error {
 		stored = GetServiceTime(reader)
 		return nil
 	})
-	if proposed := s.getProposedServiceTime(); err != nil || proposed == 0 || stored > 0 && proposed-stored < ServiceTimeResolution {
+	if proposed := s.getProposedServiceTime(); err != nil || stored > 0 && proposed-stored < ServiceTimeResolution {
 		return err
 	}
 	return s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err

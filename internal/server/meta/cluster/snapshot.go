@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -217,9 +216,6 @@ func (w *auditWriter) recordSnapshot(action wire.AuditEntry_Action, volume uint6
 }
 
 func (s *service) proposeSnapshotCommand(ctx context.Context, caller string, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
-	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
-		return nil, err
-	}
 	if size := command.SizeVT(); size > 4*MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot request has %d bytes, limit %d", size, 4*MaxNameSize)
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -25,7 +24,7 @@ const (
 	creationTimeout = 10 * time.Second
 	// creationAttemptTimeout is a call's default timeout, because an attempt takes four commits in a row, however slow the disks are.
 	creationAttemptTimeout = 30 * time.Second
-	// freezeWaitTimeout limits the probe and the freeze, and so, below feature level 2, the time by which a snapshot's contents follow its TimeNs.
+	// freezeWaitTimeout limits the probe and the freeze.
 	freezeWaitTimeout = 10 * time.Second
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
 	maxSnapshotJobs = 8
@@ -61,9 +60,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	ctx, cancel := context.WithTimeout(ctx, creationAttemptTimeout)
 	defer cancel()
 	shardCount := s.config.Router.GetShardCount()
-	if s.features.HasLevel(format.FeatureLevel2) {
-		pending.Info.ShardCount = shardCount
-	}
+	pending.Info.ShardCount = shardCount
 	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
 	var freezeTimeNs int64
 	if err == nil {
@@ -72,10 +69,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 		freezeTimeNs, err = s.cutSnapshot(ctx, volume, info.Id, shardCount)
 	}
 	if err == nil && pending.Session == 0 {
-		command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}}
-		if s.features.HasLevel(format.FeatureLevel2) {
-			command.FreezeTimeNs = freezeTimeNs
-		}
+		command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}, FreezeTimeNs: freezeTimeNs}
 		info, err = s.proposeSnapshotCommand(ctx, caller, command)
 	} else if err == nil {
 		info.TimeNs = freezeTimeNs
@@ -144,7 +138,7 @@ type snapshotJob func(context.Context) error
 // it waits for the next tick.
 func (s *service) runSnapshotJobs(ctx context.Context, list func(kv.Reader) []snapshotJob) {
 	for range periodic.Ticks(ctx, s.config.TickInterval) {
-		for more := true; more; {
+		for more := s.features.CheckMinLevel() == nil; more; {
 			var jobs []snapshotJob
 			_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
 				jobs = list(reader)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -27,13 +26,6 @@ const (
 	leaderBalanceInterval = 30 * time.Second
 )
 
-func (s *service) updateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
-	if err := s.features.RequireLevel(ctx, format.FeatureLevel1); err != nil {
-		return err
-	}
-	return s.node.UpdateTopology(ctx, modify)
-}
-
 func (s *service) queryMetaServers(ctx context.Context) topology.Reports {
 	ctx, cancel := context.WithTimeout(ctx, planningInterval)
 	defer cancel()
@@ -45,7 +37,7 @@ func (s *service) maintainTopology(ctx context.Context) {
 	var loadReports topology.Reports
 	var loadTime time.Time
 	for range periodic.Ticks(ctx, planningInterval) {
-		if !s.features.HasLevel(format.FeatureLevel1) {
+		if s.features.CheckMinLevel() != nil {
 			continue
 		}
 		reports := s.queryMetaServers(ctx)
@@ -56,7 +48,7 @@ func (s *service) maintainTopology(ctx context.Context) {
 			}
 			loadReports, loadTime = reports, time.Now()
 		}
-		err := s.updateTopology(ctx, func(next *wire.Topology) error {
+		err := s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 			if topology.Advance(next, reports); requestRates != nil {
 				topology.BalanceLeaders(next, reports, requestRates)
 			}
@@ -72,7 +64,7 @@ func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
-	err := s.updateTopology(ctx, func(next *wire.Topology) error {
+	err := s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 		added := &wire.MetaMember{Name: request.Name, Address: request.Address}
 		if existing := topology.FindMember(next, added.Name); existing != nil && !existing.Draining && existing.Address == added.Address && added.Address != "" {
 			return nil
@@ -84,7 +76,7 @@ func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *
 		return err
 	})
 	// The server gets its configuration only after the reply, so it holds no commit that a forced rejoin could overlook.
-	if err == nil && s.config.RecordMetaName != nil && s.features.HasLevel(format.FeatureLevel2) {
+	if err == nil && s.config.RecordMetaName != nil {
 		err = s.config.RecordMetaName(ctx, request.Name)
 	}
 	return &wire.Empty{}, err
@@ -97,7 +89,7 @@ func (s *service) isMetaServer(ctx context.Context, name string) (isMeta bool, e
 }
 
 func (s *service) drainMetaServer(ctx context.Context, request *wire.DrainServerRequest) error {
-	return s.updateTopology(ctx, func(next *wire.Topology) error {
+	return s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 		member, size := topology.FindMember(next, request.Name), topology.GetGroupSize(next)
 		if member.Removed {
 			return errcode.New(errcode.NotFound, "metadata server %q was removed", request.Name)
@@ -114,7 +106,7 @@ func (s *service) removeMetaServer(ctx context.Context, name string) error {
 	if s.queryMetaServers(ctx)[name] != nil {
 		return errcode.New(errcode.Conflict, "metadata server %q is running; drain it and stop it first", name)
 	}
-	return s.updateTopology(ctx, func(next *wire.Topology) error {
+	return s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 		member := topology.FindMember(next, name)
 		if count := len(topology.ListHeldGroups(next, name)); count > 0 || !member.Draining {
 			return errcode.New(errcode.Conflict, "metadata server %q holds %d Raft groups and is not drained; drain it first", name, count)
@@ -125,7 +117,7 @@ func (s *service) removeMetaServer(ctx context.Context, name string) error {
 }
 
 func (s *service) handleMoveShard(ctx context.Context, _ rpc.Peer, request *wire.MoveShardRequest) (*wire.Empty, error) {
-	return &wire.Empty{}, s.updateTopology(ctx, func(next *wire.Topology) error {
+	return &wire.Empty{}, s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
 		if uint64(request.Shard) >= uint64(len(next.Groups)) {
 			return errcode.New(errcode.NotFound, "shard is %d, expected at most %d", request.Shard, len(next.Groups)-1)
 		}

@@ -19,7 +19,7 @@ const (
 
 var stripeRecordsEnabledKey = []byte{prefixStripeRecordsEnabled}
 
-// EnableStripeRecords makes later commits write stripe records. It requires format.FeatureLevel1.
+// EnableStripeRecords makes later commits write stripe records.
 func (b *Batch) EnableStripeRecords() { b.tx.Set(stripeRecordsEnabledKey, nil) }
 
 // AreStripeRecordsEnabled reports whether a shard has applied EnableStripeRecords.

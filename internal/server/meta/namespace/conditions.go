@@ -3,7 +3,6 @@ package namespace
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -57,14 +56,4 @@ func (t treeReader) checkDescendant(directory format.FileID, ancestor []byte) er
 		current = format.FileID(parent)
 	}
 	return errcode.New(errcode.TooLarge, "directory %s is more than %d levels deep", directory, maxRenameDepth)
-}
-
-// getRequiredLevel returns the feature level that conditions need.
-func getRequiredLevel(conditions []*wire.EntryCondition) uint32 {
-	if slices.ContainsFunc(conditions, func(condition *wire.EntryCondition) bool {
-		return condition.ChangeIndex != 0 || len(condition.Descendant) > 0
-	}) {
-		return format.FeatureLevel2
-	}
-	return format.FeatureLevel1
 }

@@ -17,9 +17,6 @@ import (
 
 // readNamedContents returns wire.NamespaceCommand.NamedContents for a validated request.
 func (s *service) readNamedContents(ctx context.Context, request *wire.ChangeNamespaceRequest) (files []*wire.NamedContents, err error) {
-	if !s.features.HasLevel(format.FeatureLevel2) {
-		return nil, nil
-	}
 	volume, shard := format.VolumeID(request.Volume), s.getVolumeShard(request.Volume)
 	var inodes []*wire.Inode
 	for _, value := range []*wire.EntryValue{request.GetLink().GetValue(), request.GetRename().GetDestinationValue(), request.GetRename().GetSourceValue()} {

@@ -79,16 +79,6 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 	if err := validateChange(request); err != nil {
 		return nil, err
 	}
-	if len(request.Conditions) > 0 {
-		if err := s.features.RequireLevel(ctx, getRequiredLevel(request.Conditions)); err != nil {
-			return nil, err
-		}
-	}
-	if len(request.RequiredGenerations) > 0 || request.GetCreate().GetIsFromSpare() {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-			return nil, err
-		}
-	}
 	if create := request.GetCreate(); create != nil {
 		if err := s.Router.CheckShard(ctx, format.GetFileShard(format.FileID(create.File), s.ShardCount)); err != nil {
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
@@ -136,17 +126,7 @@ func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.
 	if err := validateHolds(request); err != nil {
 		return nil, err
 	}
-	if request.Sequence != 0 {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel2); err != nil {
-			return nil, err
-		}
-	}
-	if !s.features.HasLevel(format.FeatureLevel1) {
-		request.Retain, request.PreviousSession = false, 0
-	}
-	if request.OwnerTag = 0; s.features.HasLevel(format.FeatureLevel2) {
-		request.OwnerTag = computeOwnerTag(peer.Name)
-	}
+	request.OwnerTag = computeOwnerTag(peer.Name)
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}}
 	shard := s.getVolumeShard(request.Volume)
 	if applied, err := s.proposeCommand(ctx, shard, command); err != nil || applied.minSequence != 0 || !request.RequireInodes {

@@ -77,7 +77,7 @@ func (k *Keeper) getTerm(ctx context.Context) (*termState, error) {
 	return nil, errcode.New(errcode.Overloaded, "the leader has not applied the entries of earlier terms yet")
 }
 
-// Acquire serves wire.AcquireReadLeases. The caller has checked the feature level.
+// Acquire serves wire.AcquireReadLeases.
 func (k *Keeper) Acquire(ctx context.Context, request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
 	if err := validateLeases(request.Holder, request.Requested, request.Released); err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func (k *Keeper) isContended(term *termState, volume format.VolumeID, object Obj
 	return min(time.Since(recallTime), time.Since(time.Unix(0, version.ChangeTimeNs)).Abs()) < contentionPeriod
 }
 
-// Renew serves wire.RenewReadLeases. The caller has checked the feature level.
+// Renew serves wire.RenewReadLeases.
 func (k *Keeper) Renew(ctx context.Context, request *wire.RenewReadLeasesRequest) (*wire.RenewReadLeasesResponse, error) {
 	if _, err := k.Acquire(ctx, &wire.AcquireReadLeasesRequest{Holder: request.Holder, Released: request.Released}); err != nil {
 		return nil, err

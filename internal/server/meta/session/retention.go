@@ -1,6 +1,6 @@
 package session
 
-// From feature level 2 on, the slots of an ended session stay for a while. A client that was cut off past its
+// The slots of an ended session stay for a while. A client that was cut off past its
 // session can then learn what became of its last requests, and repeat those that did not apply.
 
 import (
