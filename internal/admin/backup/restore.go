@@ -224,7 +224,7 @@ func (r *importer) putWindow(ctx context.Context, window *wire.BackupWindow, ope
 	}
 	upload := replica.NewUpload(&wire.CommitRequest{Volume: r.id.Volume, File: window.File, Operation: operation, Extents: extents, SealedBlocks: window.SealedBlocks})
 	err := session.RunWithConcurrency(ctx, putConcurrency, upload.Puts, func(ctx context.Context, put *wire.PutRequest) error {
-		return r.client.RunTransfer(ctx, rpc.Upload, int(put.Range.BlockCount), func(ctx context.Context) error {
+		return r.client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(put.Range.BlockCount)}, func(ctx context.Context) error {
 			_, err := r.client.Storage().Put(ctx, put)
 			return err
 		})

@@ -65,7 +65,7 @@ func (b *exporter) fetchWindow(ctx context.Context, window *wire.BackupWindow) e
 		blockCount += int(extent.BlockCount)
 	}
 	return b.client.RunWithTimeout(ctx, func(ctx context.Context) error {
-		return b.client.RunTransfer(ctx, rpc.Download, blockCount, func(ctx context.Context) error {
+		return b.client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: blockCount}, func(ctx context.Context) error {
 			// Without keys, the storage server's checksum is the only check.
 			return b.client.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
 				window.SealedBlocks = sealedBlocks

@@ -193,12 +193,12 @@ func (c *checker) sendGet(ctx context.Context, source groupReplica, request *wir
 	if address == "" || (hasTimedOut && c.pool.GetServerStatus(address, rpc.RoleStorage).Unresponsive) {
 		return nil, errNoAnswer
 	}
-	size := 0
+	blockCount := 0
 	for _, blocks := range request.Ranges {
-		size += int(blocks.BlockCount) * format.SealedBlockSize
+		blockCount += int(blocks.BlockCount)
 	}
 	var response *wire.GetResponse
-	err := c.pool.RunTransfer(ctx, rpc.Download, size, c.CallTimeout, func(ctx context.Context) (err error) {
+	err := c.pool.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: blockCount}, c.CallTimeout, func(ctx context.Context) (err error) {
 		response, err = c.retryGet(ctx, source, request)
 		return err
 	})

@@ -2,12 +2,9 @@
 package progress
 
 import (
-	"context"
 	"sync"
 	"time"
 )
-
-type timerKey struct{}
 
 // Timer is a timeout that progress postpones. Time that is credited to a Timer is also credited to those of its
 // enclosing contexts. It is safe for concurrent use, and the methods of a nil Timer do nothing.
@@ -18,58 +15,34 @@ type Timer struct {
 	mutex sync.Mutex
 	// The timeout counts from progressTime. creditTime is when that last advanced.
 	startTime, progressTime, creditTime time.Time
-	expiry                              *time.Timer
 	isStopped                           bool
+	// delayed is the channel of WatchDelay until it is signalled, or nil.
+	delayed  chan struct{}
+	maxDelay time.Duration
 }
 
-// WithTimeout returns a context that ends with context.DeadlineExceeded after timeout without progress. A negative
-// timeout never expires, but still records progress. The context's Deadline is that of parent.
-func WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	now := time.Now()
-	ctx := &timerContext{Context: parent, timer: Timer{parent: GetTimer(parent), timeout: timeout, startTime: now, progressTime: now}}
-	t := &ctx.timer
-	if timeout < 0 {
-		ctx.cancelable = parent
-		return ctx, t.stop
-	}
-	cancelable, cancel := context.WithCancelCause(parent)
-	ctx.cancelable = cancelable
+// getExpiryTime returns zero if the Timer is stopped or has no timeout.
+func (t *Timer) getExpiryTime() time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.expiry = time.AfterFunc(timeout, func() {
-		if t.checkExpiry() {
-			cancel(context.DeadlineExceeded)
-		}
-	})
-	return ctx, func() {
-		t.stop()
-		cancel(nil)
+	if t.timeout < 0 || t.isStopped {
+		return time.Time{}
 	}
-}
-
-// GetTimer returns the innermost Timer of ctx, or nil.
-func GetTimer(ctx context.Context) *Timer {
-	t, _ := ctx.Value(timerKey{}).(*Timer)
-	return t
-}
-
-// checkExpiry reports whether the timeout has passed, and otherwise schedules the next check.
-func (t *Timer) checkExpiry() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	remaining := t.timeout - time.Since(t.progressTime)
-	if remaining > 0 && !t.isStopped {
-		t.expiry.Reset(remaining)
-	}
-	return remaining <= 0
+	return t.progressTime.Add(t.timeout)
 }
 
 func (t *Timer) stop() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isStopped = true; t.expiry != nil {
-		t.expiry.Stop()
-	}
+	t.isStopped = true
+}
+
+// WatchDelay returns a channel that delivers one value when Advance has credited maxDelay since the start. t must not be nil.
+func (t *Timer) WatchDelay(maxDelay time.Duration) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.maxDelay, t.delayed = maxDelay, make(chan struct{}, 1)
+	return t.delayed
 }
 
 // Advance makes the timeout count from progressTime, unless it already counts from a later time.
@@ -85,6 +58,10 @@ func (t *Timer) Advance(progressTime time.Time) {
 	}
 	now := time.Now()
 	t.progressTime, t.creditTime = progressTime, now
+	if t.delayed != nil && progressTime.Sub(t.startTime) >= t.maxDelay {
+		t.delayed <- struct{}{}
+		t.delayed = nil
+	}
 	t.mutex.Unlock()
 	for outer := t.parent; outer != nil; outer = outer.parent {
 		outer.mutex.Lock()
@@ -120,51 +97,4 @@ func (t *Timer) GetState() State {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return State{t.startTime, t.progressTime, t.creditTime}
-}
-
-// GetDeadline returns when ctx ends if there is no further progress.
-func GetDeadline(ctx context.Context) (deadline time.Time, hasDeadline bool) {
-	if ctx.Done() == nil { // context.WithoutCancel keeps values, and so the timers.
-		return time.Time{}, false
-	}
-	deadline, hasDeadline = ctx.Deadline()
-	for t := GetTimer(ctx); t != nil; t = t.parent {
-		t.mutex.Lock()
-		expiryTime := t.progressTime.Add(t.timeout)
-		isRunning := t.timeout >= 0 && !t.isStopped && time.Now().Before(expiryTime)
-		t.mutex.Unlock()
-		if isRunning && (!hasDeadline || expiryTime.Before(deadline)) {
-			deadline, hasDeadline = expiryTime, true
-		}
-	}
-	return deadline, hasDeadline
-}
-
-// timerContext hides cancelable from Value, so that derived contexts take their error from Err.
-type timerContext struct {
-	context.Context
-	cancelable context.Context
-	timer      Timer
-}
-
-func (c *timerContext) Done() <-chan struct{} { return c.cancelable.Done() }
-
-func (c *timerContext) Err() error {
-	err := c.cancelable.Err()
-	if err != nil && context.Cause(c.cancelable) == context.DeadlineExceeded { //nolint:errorlint // It is the value that WithTimeout passes.
-		return context.DeadlineExceeded
-	}
-	return err
-}
-
-func (c *timerContext) Value(key any) any {
-	if key == (timerKey{}) {
-		return &c.timer
-	}
-	return c.Context.Value(key)
-}
-
-// AfterFunc lets package context cancel derived contexts without a goroutine for each.
-func (c *timerContext) AfterFunc(f func()) (stop func() bool) {
-	return context.AfterFunc(c.cancelable, f)
 }

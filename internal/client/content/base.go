@@ -61,14 +61,14 @@ func (f *file) getCachedBase(mutations []mutation) *base {
 // loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
 // nil. A version may be collected at any time after it is superseded, so a block counts as damaged
 // only if a later, linearizable lookup still names it.
-func (f *file) loadBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+func (f *file) loadBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
 	var damaged *base
 	for {
 		var err error
 		if current == nil {
-			current, err = f.lookUpBase(ctx, mutations, damaged == nil)
+			current, err = f.lookUpBase(ctx, mutations, damaged == nil, mode)
 			if err == nil && !areExtensionsAtEnd(mutations, current.state.Size) { // A stale length must not refuse one.
-				current, err = f.lookUpBase(ctx, mutations, false)
+				current, err = f.lookUpBase(ctx, mutations, false, mode)
 			}
 			if err != nil {
 				return nil, err
@@ -77,7 +77,7 @@ func (f *file) loadBase(ctx context.Context, mutations []mutation, current *bloc
 		if damaged != nil && damaged.hasVersions(current) {
 			return damaged, nil
 		}
-		fetched, err := f.fetchBase(ctx, mutations, current)
+		fetched, err := f.fetchBase(ctx, mutations, current, mode)
 		if err != nil || len(fetched.damage) == 0 {
 			return fetched, err
 		}
@@ -86,10 +86,10 @@ func (f *file) loadBase(ctx context.Context, mutations []mutation, current *bloc
 }
 
 // lookUpBase returns the map entries that mutations need.
-func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool) (*blockMap, error) {
+func (f *file) lookUpBase(ctx context.Context, mutations []mutation, allowStale bool, mode fetchMode) (*blockMap, error) {
 	request := &wire.LookupRequest{Ranges: getBaseRanges(mutations), AllowStale: allowStale}
 	f.requestBlocks(request)
-	return f.lookUp(ctx, request)
+	return f.lookUpWithMode(ctx, request, mode)
 }
 
 // getBaseRanges returns the blocks that mutations need whatever the file's length.
@@ -117,15 +117,15 @@ func newBase(mutations []mutation, current *blockMap) (result *base, extents []e
 
 // fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
 // error yet, because a mutation may replace it whole.
-func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap) (*base, error) {
+func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
 	result, extents := newBase(mutations, current)
 	var err error
-	if result.blocks, err = f.getBlocks(ctx, extents); !errcode.IsDamage(err) {
+	if result.blocks, err = f.getBlocks(ctx, extents, mode); !errcode.IsDamage(err) {
 		return result, err
 	}
 	result.blocks, result.damage = map[uint64]block{}, map[uint64]error{}
 	for _, single := range extents {
-		blocks, err := f.getBlocks(ctx, []extent{single})
+		blocks, err := f.getBlocks(ctx, []extent{single}, mode)
 		if errcode.IsDamage(err) {
 			result.damage[single.first] = err
 		} else if err != nil {

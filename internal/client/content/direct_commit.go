@@ -26,11 +26,11 @@ func (t *transaction) mayPrecedeStores(ctx context.Context) bool {
 func (t *transaction) applyToCurrentBase(ctx context.Context) (outcome, error) {
 	// As in selectBase, an append uses at most one of its drafts without the queue's lease.
 	for commitCount := 0; commitCount < maxCurrentBaseCommits && t.disclosures.count == 0; commitCount++ {
-		current, err := t.file.lookUpBase(ctx, t.mutations, false)
+		current, err := t.file.lookUpBase(ctx, t.mutations, false, fetchNormal)
 		if err != nil {
 			return outcome{}, err
 		}
-		start, err := t.file.loadBase(ctx, t.mutations, current)
+		start, err := t.file.loadBase(ctx, t.mutations, current, fetchNormal)
 		if err != nil {
 			return outcome{}, err
 		}

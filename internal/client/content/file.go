@@ -114,8 +114,14 @@ func (f *file) recordState(state *fileState) {
 
 // lookUp reads the state and parts of the map at one generation. It fills in the request's file.
 func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockMap, error) {
+	return f.lookUpWithMode(ctx, request, fetchNormal)
+}
+
+// lookUpWithMode applies mode to the blocks that request asks the relay for.
+func (f *file) lookUpWithMode(ctx context.Context, request *wire.LookupRequest, mode fetchMode) (*blockMap, error) {
+	transfer := rpc.Transfer{Direction: rpc.Download, BlockCount: countRelayedBlocks(request), IsUrgent: mode == fetchUrgent}
 	request.Volume, request.File, request.Snapshot = uint64(f.Volume.ID), f.ID[:], f.Volume.SnapshotID
-	reply, err := session.CallWithBlocks(ctx, f.Volume.Client, rpc.Download, countRelayedBlocks(request), f.Shard, wire.Lookup, request)
+	reply, err := session.CallWithBlocks(ctx, f.Volume.Client, transfer, f.Shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
 	}

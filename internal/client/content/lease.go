@@ -12,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -92,10 +91,9 @@ func (l *lease) noteProgress() {
 	}
 }
 
-// observeTransfers returns a context whose transfers count as progress while their bytes move, and precede the
-// client's others.
+// observeTransfers returns a context whose transfers count as progress while their bytes move.
 func (l *lease) observeTransfers(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := progress.WithTimeout(rpc.WithUrgency(ctx), -1)
+	ctx, cancel := progress.WithTimeout(ctx, -1)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.transferTimer = progress.GetTimer(ctx)

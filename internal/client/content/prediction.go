@@ -6,7 +6,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -49,7 +48,7 @@ func (f *file) predictBase(ctx context.Context, mutations []mutation) (*base, er
 	}
 	result, extents := newBase(mutations, predicted)
 	var err error
-	if result.blocks, err = f.getBlocks(replica.WithPrediction(ctx), extents); isMisprediction(err) {
+	if result.blocks, err = f.getBlocks(ctx, extents, fetchPredicted); isMisprediction(err) {
 		f.engine.maps.recordMisprediction(f, result.indices)
 		return nil, nil
 	}

@@ -66,7 +66,7 @@ func (t *transaction) submit(ctx context.Context, request *wire.SubmitRequest) (
 	if err := t.operation.MarkSent(ctx); err != nil {
 		return nil, err
 	}
-	return session.CallWithBlocks(ctx, f.Volume.Client, rpc.Upload, len(request.Queued.SealedOperation)/format.BlockSize, f.Shard, wire.Submit, request)
+	return session.CallWithBlocks(ctx, f.Volume.Client, rpc.Transfer{Direction: rpc.Upload, BlockCount: len(request.Queued.SealedOperation) / format.BlockSize}, f.Shard, wire.Submit, request)
 }
 
 // newSubmission returns a request that carries the mutation for a combiner, unless combinerID is 0 or only
@@ -139,7 +139,7 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 	if len(t.mutations) > 1 {
 		current = nil // It has only the first and last block of the submitted range.
 	}
-	start, err := t.file.loadBase(ctx, mutations, current)
+	start, err := t.file.loadBase(ctx, mutations, current, fetchUrgent)
 	if err != nil {
 		return outcome{}, err
 	}

@@ -120,7 +120,7 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 	first, last, extents, buffer, offset := plan.first, plan.last, plan.extents, plan.buffer, plan.offset
 	clear(buffer)
 	if last-first < maxCachedBlocks {
-		blocks, err := f.getBlocks(ctx, extents)
+		blocks, err := f.getBlocks(ctx, extents, fetchNormal)
 		for index, found := range blocks {
 			copyOverlap(buffer, offset, found.plaintext, getBlockOffset(index))
 		}
@@ -128,7 +128,7 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 	}
 	// Blocks inside the buffer are decrypted in place, and those at its ends are copied.
 	boundary := map[uint64][]byte{first: newPlaintext(), last - 1: newPlaintext(), last: newPlaintext()}
-	err := f.fetchBlocks(ctx, extents, func(index uint64) []byte {
+	err := f.fetchBlocks(ctx, extents, fetchNormal, func(index uint64) []byte {
 		if index == first || index >= last-1 {
 			return boundary[index]
 		}
@@ -141,7 +141,7 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 }
 
 // getBlocks returns the blocks of extents by index, through the cache.
-func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]block, error) {
+func (f *file) getBlocks(ctx context.Context, extents []extent, mode fetchMode) (map[uint64]block, error) {
 	cache := f.engine.blocks
 	blocks := make(map[uint64]block, len(extents))
 	var missing []extent
@@ -158,7 +158,7 @@ func (f *file) getBlocks(ctx context.Context, extents []extent) (map[uint64]bloc
 	if len(missing) == 0 {
 		return blocks, nil
 	}
-	if err := f.fetchBlocks(ctx, missing, func(index uint64) []byte { return blocks[index].plaintext }); err != nil {
+	if err := f.fetchBlocks(ctx, missing, mode, func(index uint64) []byte { return blocks[index].plaintext }); err != nil {
 		return nil, err
 	}
 	for _, fetched := range missing {

@@ -2,8 +2,8 @@ package content
 
 import (
 	"context"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -12,7 +12,7 @@ import (
 
 // defaultDistantRoundTrip is the round-trip time from which a saved round trip outweighs the relay's load.
 // It is above the shortest round trip that a client sees on a saturated local network (journal/packets.md).
-const defaultDistantRoundTrip = 10 * time.Millisecond
+const defaultDistantRoundTrip = 2 * timing.WANRoundTrip
 
 // getRelayMode asks for the relay if the client is distant. It goes by the shortest round trip, because overload
 // lengthens the others.
@@ -73,7 +73,8 @@ func countRelayedBlocks(request *wire.LookupRequest) (blockCount int) {
 
 // transferCommit sends a commit, in the client's window if it carries blocks.
 func (f *file) transferCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	return session.CallWithBlocks(ctx, f.Volume.Client, rpc.Upload, len(request.SealedBlocks)/format.SealedBlockSize, f.Shard, wire.Commit, request)
+	transfer := rpc.Transfer{Direction: rpc.Upload, BlockCount: len(request.SealedBlocks) / format.SealedBlockSize, IsUrgent: request.Lease != 0}
+	return session.CallWithBlocks(ctx, f.Volume.Client, transfer, f.Shard, wire.Commit, request)
 }
 
 // cacheRelayedBlocks decrypts the blocks that came with a map into the cache. One that fails

@@ -19,7 +19,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 			blocks[index], readSet = newPlaintext(), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
 		}
 	}
-	if err := f.fetchBlocks(ctx, extents, func(index uint64) []byte { return blocks[index] }); err != nil {
+	if err := f.fetchBlocks(ctx, extents, fetchNormal, func(index uint64) []byte { return blocks[index] }); err != nil {
 		return err
 	}
 	op, err := f.BeginOperation(ctx)

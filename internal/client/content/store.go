@@ -19,12 +19,11 @@ type Engine struct {
 	client                            *session.Client
 	defragmentDelay, distantRoundTrip time.Duration
 
-	blocks      *blockCache
-	maps        *mapCache
-	merges      mergeQueue
-	uploadLimit uploadLimit
-	ownCommits  ownCommits
-	ownChanges  *lru.Cache[ownCommitKey, *ownChanges]
+	blocks     *blockCache
+	maps       *mapCache
+	merges     mergeQueue
+	ownCommits ownCommits
+	ownChanges *lru.Cache[ownCommitKey, *ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }

@@ -195,7 +195,7 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	if predicted, err := t.file.predictBase(ctx, t.mutations); predicted != nil || err != nil {
 		return predicted, err
 	}
-	return t.file.loadBase(ctx, t.mutations, nil)
+	return t.file.loadBase(ctx, t.mutations, nil, fetchNormal)
 }
 
 // attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the

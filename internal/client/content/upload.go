@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +15,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
+
+// wanUploadConcurrency fragments fill a link of 8 Gbit/s at 30 ms. On a slower link, the client's window admits fewer.
+const wanUploadConcurrency = 32
 
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
 // the relay. The blocks strictly inside a write that is too large to be combined are uploaded
@@ -75,7 +77,11 @@ func (u *upload) attachBlocks() {
 // putBlocks returns once a storage quorum holds every fragment of the commit's extents.
 func (u *upload) putBlocks(ctx context.Context) error {
 	fragments := replica.NewUpload(u.commit)
-	if err := session.RunWithConcurrency(ctx, u.file.engine.uploadLimit.getConcurrency(), fragments.Puts, u.putFragment); err != nil {
+	concurrency := session.TransferConcurrency
+	if u.file.Volume.Client.Meta().IsOnWAN() {
+		concurrency = wanUploadConcurrency
+	}
+	if err := session.RunWithConcurrency(ctx, concurrency, fragments.Puts, u.putFragment); err != nil {
 		return err
 	}
 	fragments.RecordPlacement()
@@ -101,12 +107,10 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 	client := u.file.Volume.Client
 	first, count := put.Range.FirstBlock, uint64(put.Range.BlockCount)
 	blocks := extent{first: first, end: first + count, writeID: format.WriteID(put.Range.WriteId)}
-	err := client.RunTransfer(ctx, rpc.Upload, int(count), func(ctx context.Context) error {
-		start := time.Now()
+	err := client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(count), IsUrgent: u.lease != nil}, func(ctx context.Context) error {
 		put.SealedBlocks = u.appendSealed(make([]byte, 0, count*format.SealedBlockSize), blocks)
 		_, err := client.Storage().Put(ctx, put)
 		put.SealedBlocks = nil
-		u.file.engine.uploadLimit.recordPut(blocks, time.Since(start), client.Meta().GetShortestRoundTrip())
 		return err
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// DefaultTimeout is the default of Config.Timeout.
-	DefaultTimeout = 30 * time.Second
+	DefaultTimeout = timing.CallTimeout
 	// CleanupTimeout bounds requests whose loss only delays the release of resources on servers.
 	CleanupTimeout = 2 * time.Second
 )
@@ -177,9 +178,9 @@ func (c *Client) WithTimeout(ctx context.Context) (context.Context, context.Canc
 	return progress.WithTimeout(ctx, c.config.Timeout)
 }
 
-// RunTransfer runs a step of a call that moves blockCount blocks, in the client's window and within Config.Timeout.
-func (c *Client) RunTransfer(ctx context.Context, direction rpc.Direction, blockCount int, run func(context.Context) error) error {
-	return c.pool.RunTransfer(ctx, direction, blockCount*format.SealedBlockSize, c.config.Timeout, run)
+// RunTransfer runs a step of a call that moves blocks, in the client's window and within Config.Timeout.
+func (c *Client) RunTransfer(ctx context.Context, transfer rpc.Transfer, run func(context.Context) error) error {
+	return c.pool.RunTransfer(ctx, transfer, c.config.Timeout, run)
 }
 
 func (c *Client) withTimeoutFrom(ctx context.Context, start time.Time) (context.Context, context.CancelFunc) {
@@ -196,9 +197,9 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 	return metaclient.Call(ctx, c.meta, group, method, request)
 }
 
-// CallWithBlocks is Call for a request that carries blockCount blocks, or asks for them.
-func CallWithBlocks[Request, Response any](ctx context.Context, c *Client, direction rpc.Direction, blockCount int, group uint32, method *rpc.Method[Request, Response], request *Request) (response *Response, err error) {
-	err = c.RunTransfer(ctx, direction, blockCount, func(ctx context.Context) (err error) {
+// CallWithBlocks is Call for a request that carries blocks, or asks for them.
+func CallWithBlocks[Request, Response any](ctx context.Context, c *Client, transfer rpc.Transfer, group uint32, method *rpc.Method[Request, Response], request *Request) (response *Response, err error) {
+	err = c.RunTransfer(ctx, transfer, func(ctx context.Context) (err error) {
 		response, err = metaclient.Call(ctx, c.meta, group, method, request)
 		return err
 	})

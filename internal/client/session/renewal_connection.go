@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -17,7 +16,6 @@ import (
 // cause that connection, and the first renewal that does not need it closes it.
 
 const (
-	queueCheckInterval = 100 * time.Millisecond
 	// A renewal may wait behind blocks for the session's timeout divided by these. On a local network, the likelier
 	// cause is an overloaded server, which a handshake would load further.
 	wanQueueTimeDivisor = 15
@@ -53,10 +51,9 @@ func (k *sessionKeeper) sendRenewal(ctx context.Context, observed *session) (*wi
 	// The timer is credited with the time that the call spends behind blocks.
 	sharedContext, stopTimer := progress.WithTimeout(ctx, -1)
 	defer stopTimer()
+	delayed := progress.GetTimer(sharedContext).WatchDelay(maxQueueTime)
 	sharedResults := startCall(sharedContext, k.client.meta)
 	var dedicatedResults <-chan result
-	queueCheck := time.NewTimer(maxQueueTime)
-	defer queueCheck.Stop()
 	for {
 		select {
 		case shared := <-sharedResults:
@@ -69,12 +66,7 @@ func (k *sessionKeeper) sendRenewal(ctx context.Context, observed *session) (*wi
 			if dedicated.err == nil || errors.Is(dedicated.err, errcode.SessionExpired) {
 				return dedicated.reply, dedicated.err
 			}
-		case <-queueCheck.C:
-			state := progress.GetTimer(sharedContext).GetState()
-			if state.ProgressTime.Sub(state.StartTime) < maxQueueTime {
-				queueCheck.Reset(queueCheckInterval)
-				continue
-			}
+		case <-delayed:
 			if k.connection == nil {
 				k.connection = k.client.newRenewalConnection()
 			}

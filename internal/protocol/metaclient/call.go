@@ -9,28 +9,30 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/hedge"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 const (
-	// pollInterval is how often a waiting call looks at the liveness of its servers.
-	pollInterval = 100 * time.Millisecond
 	// minProbeDelay is how long a responsive server may hold a request before another server is asked
 	// too. A deposed leader with a hung disk still answers pings. The delay grows with the
 	// method's recent latency.
-	minProbeDelay = 300 * time.Millisecond
+	minProbeDelay = 3 * timing.Tick
+	// Probes are at least the age of the call divided by ageDelayDivisor apart, so that thousands of queued
+	// operations cause little traffic.
+	ageDelayDivisor = 8
 	// immediateRetryCount is the number of failures that are followed by no backoff.
 	immediateRetryCount = 3
 	// largeRequestSize is the size from which the time of a request can follow its bytes.
 	largeRequestSize = 32 << 10
-	// maxUploadPause is how long a server may be silent during the upload of a large request, before another gets a copy.
-	maxUploadPause = 2 * time.Second
 	// maxLinkDelay is how much longer than the link to the nearest server another link may take for a request of less
-	// than maxBypassSize bytes, which carries no block. It is below the 1 s timeout of queries between metadata servers.
-	maxLinkDelay  = 600 * time.Millisecond
-	maxBypassSize = 4 << 10
+	// than peer.MinBulkSize bytes, which carries no block. It lets a silent server become unresponsive first, and is
+	// below the 1 s timeout of queries between metadata servers.
+	maxLinkDelay = peer.UnresponsiveDelay
 )
 
 // Call sends request to the leader of group and returns its response. It follows redirects, and tries
@@ -55,90 +57,45 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 }
 
 // route is Call with a choice of the first server. It also returns the server that answered, if any.
-func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (_ *Response, _ string, err error) {
-	type result struct {
-		attempt
-		response *Response
-		err      error
-	}
+func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
 	if first == "" {
 		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
 	}
-	results, returned := make(chan result, 1), make(chan struct{})
-	defer close(returned)
-	r := router{client: c, group: group, latency: c.getLatency(method.Name()), startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: 10 * time.Millisecond, Max: 200 * time.Millisecond}}
-	r.request = any(request).(rpc.Message)
-	var copies deliveries
-	if method.IsMutation() {
-		defer func() {
-			if err = copies.classifyMutationError(err); err == nil {
-				RecordEffect(ctx)
-			}
-		}()
+	r := &router{
+		client: c, group: group, methodName: method.Name(), request: any(request).(rpc.Message), latency: c.getLatency(method.Name()),
+		startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: timing.Tick / 10, Max: 2 * timing.Tick},
 	}
-	r.send = func(sent attempt) {
-		copies.recordSend()
-		if r.failureCount > 0 && r.failureCount <= immediateRetryCount && r.isLarge() {
-			progress.GetTimer(ctx).Restart() // The upload to a follower would otherwise count as held by the leader.
-		}
-		deliverResult := func(response *Response, err error) {
-			select {
-			case results <- result{sent, response, err}:
-			default: // A callback must not block, and a dropped result would leave its copy in flight for ever.
-				go func() {
-					select {
-					case results <- result{sent, response, err}:
-					case <-returned:
-					}
-				}()
-			}
-		}
-		if sent.proxy == "" {
-			method.StartTimed(c.pool, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
-		} else {
-			method.StartForwarded(c.pool, sent.proxy, sent.address, request, retry.GetAttemptTimeout(ctx), deliverResult)
-		}
-	}
+	r.startAttempt = func(target hedge.Target) *hedge.Attempt { return hedge.Send(ctx, &r.Call, target, method, request) }
 	if !c.getStatus(first).Unresponsive {
 		r.preferred = first
 	}
-	timer := time.NewTimer(pollInterval)
-	defer timer.Stop()
-	for isDue := true; ctx.Err() == nil; {
-		if isDue {
-			if address := r.selectServer(); address != "" {
-				r.send(attempt{address: address, sendTime: r.lastSendTime})
-			}
-		}
-		select {
-		case result := <-results:
-			copies.recordResult(result.err)
-			if r.isFinal(result.address, result.err) {
-				r.latency.Record(time.Since(result.sendTime))
-				return result.response, result.address, result.err
-			}
-			isDue = false
-			timer.Reset(r.recordFailure(result.attempt, result.err))
-		case <-timer.C:
-			isDue = true
-			timer.Reset(pollInterval)
-		case <-ctx.Done():
+	err := r.Run(ctx, c.driver, r)
+	if method.IsMutation() {
+		if err = r.copies.classifyMutationError(err); err == nil {
+			RecordEffect(ctx)
 		}
 	}
-	return nil, "", retry.NewTimeoutError(ctx, fmt.Sprintf("%s in metadata group %d", method.Name(), group), r.lastCause)
+	response, _ := r.response.(*Response)
+	return response, r.responder, err
 }
 
-// router decides where and when one Call sends copies of its request.
+// router is the hedge.Policy that decides where and when one Call sends copies of its request.
 type router struct {
-	client    *Client
-	group     uint32
-	request   rpc.Message
-	latency   *retry.LatencyPeak
-	startTime time.Time
-	send      func(attempt)
+	hedge.Call
+	client       *Client
+	group        uint32
+	methodName   string
+	request      rpc.Message
+	latency      *peer.Latency
+	startTime    time.Time
+	startAttempt func(hedge.Target) *hedge.Attempt
+	copies       deliveries
+	// response is the final answer, from responder.
+	response  any
+	responder string
 	forwarding
 	// inFlight has the latest unanswered copy per server.
-	inFlight []attempt
+	inFlight []*hedge.Attempt
 	// preferred is the server that the last reply pointed to, if any.
 	preferred string
 	// last is the position in the rotation over the servers.
@@ -146,8 +103,8 @@ type router struct {
 	rotationCount int
 	// confirmed is the server that the last reply redirected to, if it has a copy in flight.
 	confirmed string
-	// lastSendTime is when any copy was last sent.
-	lastSendTime time.Time
+	// lastSendTime is when a copy was last sent directly. The next one is not sent before nextSendTime.
+	lastSendTime, nextSendTime time.Time
 	// isRetryDue is set if a copy is to be sent whatever is in flight.
 	isRetryDue       bool
 	failureCount     int
@@ -160,11 +117,44 @@ type router struct {
 	lastCause error
 }
 
-type attempt struct {
-	address string
-	// proxy is the server that forwards the copy to address, if any.
-	proxy    string
-	sendTime time.Time
+func (r *router) Advance(ctx context.Context) {
+	if !r.IsDue(r.nextSendTime) {
+		return
+	}
+	address := r.selectServer()
+	if address == "" {
+		return
+	}
+	r.lastSendTime, r.nextSendTime = r.Now, r.Now.Add(timing.Tick)
+	if r.AttemptCount > 0 || r.preferred == "" { // After a first copy to a responsive server, only an event makes another one due.
+		r.WakeAt(r.nextSendTime)
+	}
+	r.removeAttempt(address)
+	r.preferred, r.isRetryDue = "", false
+	r.inFlight = append(r.inFlight, r.sendCopy(ctx, hedge.Target{Address: address}))
+}
+
+func (r *router) HandleResult(ctx context.Context, attempt *hedge.Attempt) {
+	r.copies.recordResult(attempt.Err)
+	if !r.isFinal(attempt.Address, attempt.Err) {
+		r.nextSendTime = r.Now.Add(r.recordFailure(ctx, attempt))
+		return
+	}
+	r.latency.Record(r.Now, r.Now.Sub(attempt.SendTime))
+	r.response, r.responder = attempt.Response, attempt.Address
+	r.Finish(attempt.Err)
+}
+
+func (r *router) HandleTimeout(ctx context.Context) error {
+	return retry.NewTimeoutError(ctx, fmt.Sprintf("%s in metadata group %d", r.methodName, r.group), r.lastCause)
+}
+
+func (r *router) sendCopy(ctx context.Context, target hedge.Target) *hedge.Attempt {
+	r.copies.recordSend()
+	if r.failureCount > 0 && r.failureCount <= immediateRetryCount && r.isLarge() {
+		progress.GetTimer(ctx).Restart() // The upload to a follower would otherwise count as held by the leader.
+	}
+	return r.startAttempt(target)
 }
 
 // isFinal reports whether err is the call's result. A refused connection is final only if a majority of
@@ -180,11 +170,11 @@ func (r *router) isFinal(address string, err error) bool {
 }
 
 // recordFailure returns the delay before the next selectServer.
-func (r *router) recordFailure(failed attempt, err error) time.Duration {
-	if failed.proxy != "" {
-		return r.recordForwardFailure(failed, err)
+func (r *router) recordFailure(ctx context.Context, failed *hedge.Attempt) time.Duration {
+	if failed.Proxy != "" {
+		return r.recordForwardFailure(failed)
 	}
-	address := failed.address
+	address, err := failed.Address, failed.Err
 	r.removeAttempt(address)
 	r.lastCause = fmt.Errorf("%s: %w", address, err)
 	r.failureCount++
@@ -203,9 +193,9 @@ func (r *router) recordFailure(failed attempt, err error) time.Duration {
 		r.confirmed = r.preferred
 	}
 	isLeaderSilent := r.preferred != "" && (r.client.getStatus(r.preferred).Unresponsive || r.isLinkCongested(r.preferred))
-	if isLeaderSilent && r.tryForward(address, r.preferred) {
+	if isLeaderSilent && r.tryForward(ctx, address, r.preferred) {
 		r.preferred = ""
-		return max(pollInterval, r.getAgeDelay())
+		return max(timing.Tick, r.Now.Sub(r.startTime)/ageDelayDivisor)
 	}
 	// Every second redirect waits, because during an election servers can point at each other.
 	r.followedRedirect = !r.followedRedirect && r.preferred != "" && !isLeaderSilent
@@ -215,30 +205,27 @@ func (r *router) recordFailure(failed attempt, err error) time.Duration {
 	return r.backoff.NextDelay()
 }
 
-// selectServer returns the server that gets a copy now and records the attempt, or returns "".
+// selectServer returns the server that gets a copy now, or "".
 func (r *router) selectServer() string {
-	address := r.preferred
 	if stuck := r.findStuckServer(); stuck != "" {
-		address, r.hasRepeated = stuck, true
-	} else if address == "" || !r.canSend(address) {
-		if !r.isRetryDue && !r.isProbeDue() {
-			return ""
-		}
-		address = r.rotate()
+		r.hasRepeated = true
+		return stuck
 	}
-	if address != "" {
-		r.removeAttempt(address)
-		r.preferred, r.isRetryDue, r.lastSendTime = "", false, time.Now()
-		r.inFlight = append(r.inFlight, attempt{address: address, sendTime: r.lastSendTime})
+	if r.preferred != "" && r.canSend(r.preferred) {
+		return r.preferred
 	}
-	return address
+	if !r.isRetryDue && !r.isProbeDue() {
+		return ""
+	}
+	r.WakeAt(r.Now.Add(minProbeDelay)) // If every server has a copy, the client may still learn of another.
+	return r.rotate()
 }
 
 // findStuckServer returns the server that is due a second copy, or "".
 func (r *router) findStuckServer() string {
 	for _, a := range r.inFlight {
-		if !r.hasRepeated && retry.IsRequestStuck(r.client.getStatus(a.address), a.sendTime) {
-			return a.address
+		if !r.hasRepeated && r.client.getStatus(a.Address).IsStuck(a.SendTime) {
+			return a.Address
 		}
 	}
 	return ""
@@ -246,46 +233,39 @@ func (r *router) findStuckServer() string {
 
 func (r *router) isLarge() bool { return r.request.SizeVT() >= largeRequestSize }
 
-// isUploading reports whether a large copy may still be crossing a slow link, which further copies would only share.
-func (r *router) isUploading(a attempt, status rpc.ServerStatus) bool {
-	pause := min(time.Since(a.sendTime), time.Since(status.TransferTime))
-	return status.ReceivedBytes > 0 && !status.AcknowledgedTime.After(a.sendTime) && pause < maxUploadPause+status.RoundTrip && r.isLarge()
-}
-
 // isLinkCongested reports whether a small copy for address, or its response, is late behind bytes other than this client's
 // blocks. The server does not count as unresponsive, because those bytes keep arriving.
 func (r *router) isLinkCongested(address string) bool {
 	index := r.findAttempt(address)
-	if index < 0 || r.request.SizeVT() >= maxBypassSize {
+	if index < 0 || r.request.SizeVT() >= peer.MinBulkSize {
 		return false
 	}
-	status, sendTime := r.client.getStatus(address), r.inFlight[index].sendTime
-	delay := time.Since(sendTime)
-	if r.client.ownAddress == "" { // The bulk bytes between metadata servers are Raft's, and a detour avoids them.
-		delay = min(delay, time.Since(status.TransferTime))
+	status, sendTime := r.client.getStatus(address), r.inFlight[index].SendTime
+	if status.GetHoldDuration(sendTime) >= minProbeDelay {
+		return false
 	}
-	return status.AcknowledgedTime.Sub(sendTime) < minProbeDelay && delay >= maxLinkDelay+4*r.client.GetRoundTrip()
+	maxDelay := maxLinkDelay + 4*r.client.GetRoundTrip()
+	if r.client.ownAddress != "" { // The bulk bytes between metadata servers are Raft's, and a detour avoids them.
+		return r.HasElapsed(sendTime, maxDelay)
+	}
+	return status.HasPaused(&r.Schedule, sendTime, maxDelay)
 }
-
-// getAgeDelay returns a delay between probes that grows with the age of the call, so that thousands of
-// queued operations cause little traffic.
-func (r *router) getAgeDelay() time.Duration { return time.Since(r.startTime) / 8 }
 
 // isProbeDue reports whether every server with a copy in flight is silent or slow.
 func (r *router) isProbeDue() bool {
-	delay, sinceSend := r.getAgeDelay(), time.Since(r.lastSendTime)
+	delay := r.lastSendTime.Sub(r.startTime) / (ageDelayDivisor - 1) // The delay is part of the age.
 	for index, a := range r.inFlight {
-		switch status := r.client.getStatus(a.address); {
-		case r.isUploading(a, status):
-			return false
+		switch status := r.client.getStatus(a.Address); {
+		case status.IsUploading(&r.Schedule, a.SendTime) && r.isLarge():
+			return false // Further copies would only share the link.
 		case status.Unresponsive:
 			// A leader that the other servers still follow is more likely congested than gone.
-			if a.address == r.confirmed && sinceSend < delay {
+			if a.Address == r.confirmed && !r.HasElapsed(r.lastSendTime, delay) {
 				return false
 			}
-		case index == 0 && status.AcknowledgedTime.Sub(a.sendTime) < minProbeDelay && !r.isLinkCongested(a.address):
+		case index == 0 && status.GetHoldDuration(a.SendTime) < minProbeDelay && !r.isLinkCongested(a.Address):
 			return false // The request may still be on a slow link.
-		case sinceSend < max(minProbeDelay, delay, r.latency.GetSlowThreshold()):
+		case !r.HasElapsed(r.lastSendTime, max(minProbeDelay, delay, r.latency.GetSlowThreshold(r.Now))):
 			return false
 		}
 	}
@@ -339,7 +319,7 @@ func (r *router) rotateAmong(addresses []string) string {
 }
 
 func (r *router) findAttempt(address string) int {
-	return slices.IndexFunc(r.inFlight, func(a attempt) bool { return a.address == address })
+	return slices.IndexFunc(r.inFlight, func(a *hedge.Attempt) bool { return a.Address == address })
 }
 
 func (r *router) removeAttempt(address string) {

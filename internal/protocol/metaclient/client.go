@@ -15,24 +15,25 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/hedge"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// MinWANRoundTrip is above the round-trip time of a data center, and below that of a home or office link.
-const MinWANRoundTrip = rpc.MinWANRoundTrip
-
 const (
-	followInterval = time.Minute
-	followTimeout  = 5 * time.Second
+	followInterval = 2 * timing.CallTimeout
+	followTimeout  = timing.CallTimeout / 6
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
-	pool *rpc.Pool
+	pool   *rpc.Pool
+	driver *hedge.Driver
 	// ownAddress is empty unless the caller is a metadata server.
 	ownAddress string
 
@@ -42,7 +43,7 @@ type Client struct {
 	// groupAddresses has the servers of each group, if they are known. It is replaced, never modified.
 	groupAddresses [][]string
 	leaders        map[uint32]string
-	// latencies maps each method's name to its *retry.LatencyPeak.
+	// latencies maps each method's name to its *peer.Latency.
 	latencies sync.Map
 
 	cluster atomic.Pointer[clusterCache]
@@ -62,7 +63,7 @@ type clusterCache struct {
 
 // New returns a Client that uses seedAddresses until it has read the cluster's own list.
 func New(pool *rpc.Pool, seedAddresses []string) *Client {
-	return &Client{pool: pool, addresses: slices.Clone(seedAddresses), leaders: map[uint32]string{}, refreshSemaphore: make(chan struct{}, 1)}
+	return &Client{pool: pool, driver: hedge.NewDriver(pool), addresses: slices.Clone(seedAddresses), leaders: map[uint32]string{}, refreshSemaphore: make(chan struct{}, 1)}
 }
 
 // NewForMetaServer returns a Client of the metadata server at ownAddress. It has no servers until SetServers.
@@ -211,18 +212,18 @@ func (c *Client) GetLeaderStatus(group uint32) rpc.ServerStatus {
 func (c *Client) GetShortestRoundTrip() time.Duration { return c.pool.GetShortestRoundTrip() }
 
 // IsOnWAN reports whether the servers are beyond the local network.
-func (c *Client) IsOnWAN() bool { return c.GetShortestRoundTrip() >= MinWANRoundTrip }
+func (c *Client) IsOnWAN() bool { return c.pool.GetLink().IsWAN() }
 
 func (c *Client) getStatus(address string) rpc.ServerStatus {
 	return c.pool.GetServerStatus(address, rpc.RoleMeta)
 }
 
-func (c *Client) getLatency(methodName string) *retry.LatencyPeak {
+func (c *Client) getLatency(methodName string) *peer.Latency {
 	latency, ok := c.latencies.Load(methodName)
 	if !ok {
-		latency, _ = c.latencies.LoadOrStore(methodName, new(retry.LatencyPeak))
+		latency, _ = c.latencies.LoadOrStore(methodName, new(peer.Latency))
 	}
-	return latency.(*retry.LatencyPeak)
+	return latency.(*peer.Latency)
 }
 
 // GetAddresses returns the known metadata servers. The caller must not modify the result.

@@ -7,15 +7,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const diagnosisTimeout = time.Second
+const diagnosisTimeout = 10 * timing.Tick
 
 // DiagnoseOutage asks each server for its own state, which needs no quorum but an administrator's
 // certificate. It returns an Unavailable error that says why the cluster group cannot have a leader, or

@@ -14,57 +14,57 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/hedge"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (
-	// pollInterval is how often a waiting call looks at the liveness of its servers.
-	pollInterval = 100 * time.Millisecond
-	// retryDelay is how long a call that is waiting for a slow server leaves alone those that refused it.
-	retryDelay = time.Second
+	// retryDelay is how long a call that is waiting for a slow server sends nothing to those that refused it.
+	retryDelay = 10 * timing.Tick
+	// sizeClassCount covers reads of 1, 2-3, 4-7 ... 256 blocks, whose latencies differ too much to share an estimate.
+	sizeClassCount = 9
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
-	pool *rpc.Pool
-	meta *metaclient.Client
+	pool   *rpc.Pool
+	meta   *metaclient.Client
+	driver *hedge.Driver
 	// rotation spreads reads and forwarded puts over equally ranked replicas.
 	rotation atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
-	latency retry.LatencyPeak
+	latency       peer.Latency
+	readLatencies [sizeClassCount]peer.Latency
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
 	lateForwarderTime atomic.Pointer[time.Time]
-	// slowLinkUntil is the end of isLinkSlow, or nil.
-	slowLinkUntil atomic.Pointer[time.Time]
 
-	mutex     sync.Mutex
-	latencies [sizeClassCount]latencyEstimate
-	// slowUntil is keyed by the addresses of servers that have lost a hedged read or delayed a put.
-	slowUntil map[string]time.Time
-	// receiptKeys and keyWaiters are keyed by server name.
+	mutex sync.Mutex
+	// receiptKeys and keyFetches are keyed by server name.
 	receiptKeys map[string]cachedKey
-	keyWaiters  map[string][]chan<- string
+	keyFetches  map[string]*keyFetch
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	return &Client{pool: pool, meta: meta, slowUntil: map[string]time.Time{}, receiptKeys: map[string]cachedKey{}, keyWaiters: map[string][]chan<- string{}}
+	return &Client{pool: pool, meta: meta, driver: hedge.NewDriver(pool), receiptKeys: map[string]cachedKey{}, keyFetches: map[string]*keyFetch{}}
 }
 
-func (c *Client) getStatus(address string) rpc.ServerStatus {
+func (c *Client) getStatus(address string) peer.Status {
 	return c.pool.GetServerStatus(address, rpc.RoleStorage)
 }
 
 // GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
-func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold() }
+func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThreshold(time.Now()) }
 
 // IsCongested reports whether a recent put or get was slow.
-func (c *Client) IsCongested() bool { return c.latency.GetPeak() > maxForwardingLatency }
+func (c *Client) IsCongested() bool { return c.latency.GetPeak(time.Now()) > maxForwardingLatency }
 
 // IsCutOff reports whether too few of a range's servers are responsive for a put.
 func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool {
@@ -147,5 +147,5 @@ func isUnreachable(err error) bool {
 }
 
 func newBackoff() retry.Backoff {
-	return retry.Backoff{Initial: 20 * time.Millisecond, Max: 200 * time.Millisecond}
+	return retry.Backoff{Initial: timing.Tick / 5, Max: 2 * timing.Tick}
 }

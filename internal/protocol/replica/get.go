@@ -19,14 +19,6 @@ import (
 // referenced can retry, because the only copy may be on that replica.
 var ErrReplicaUnreachable = errors.New("one replica is unreachable")
 
-type predictionKey struct{}
-
-// WithPrediction returns a context for reads of versions that may have been deleted. Such a Get asks each replica
-// at most once, and gives up as soon as two lack a block, since a lookup is then the faster way.
-func WithPrediction(ctx context.Context) context.Context {
-	return context.WithValue(ctx, predictionKey{}, true)
-}
-
 // Get reads exact block versions, and returns nil once verify has accepted them. verify runs on the
 // calling goroutine, possibly several times, on a buffer of the right size that it may keep.
 //
@@ -35,6 +27,20 @@ func WithPrediction(ctx context.Context) context.Context {
 // that of verify, or Corrupt, or DataMissing. Otherwise Get retries until ctx ends.
 func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
 	return c.getLocated(ctx, request, verify, locateRange)
+}
+
+// GetPredicted is a Get of versions that may have been deleted. It asks each replica at most once, and fails as
+// soon as two lack a block, since a lookup is then the faster way.
+func (c *Client) GetPredicted(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
+	r, err := c.newReader(ctx, request, locateRange)
+	if err != nil {
+		return err
+	}
+	r.isPrediction = true
+	if _, err = r.readHedged(ctx, request, verify); err != nil && ctx.Err() != nil {
+		return retry.NewTimeoutError(ctx, "get blocks from a storage server", err)
+	}
+	return err
 }
 
 // ProbeBlocks is a Get for a caller that will put the blocks if the error is DataMissing. It does not wait for the
@@ -47,24 +53,25 @@ func (c *Client) ProbeBlocks(ctx context.Context, request *wire.GetRequest) erro
 	})
 }
 
-func (c *Client) getLocated(ctx context.Context, request *wire.GetRequest, verify func([]byte) error, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) error {
+func (c *Client) newReader(ctx context.Context, request *wire.GetRequest, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) (reader, error) {
 	for _, blocks := range request.GetRanges() {
 		if err := validateRange(blocks); err != nil {
-			return err
+			return reader{}, err
 		}
 	}
 	if blockCount := countBlocks(request.GetRanges()); blockCount == 0 || blockCount > format.FragmentBlocks {
-		return errcode.New(errcode.InvalidArgument, "read has %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
+		return reader{}, errcode.New(errcode.InvalidArgument, "read has %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
 	}
 	cluster, err := c.meta.GetCluster(ctx)
 	if err != nil {
-		return err
+		return reader{}, err
 	}
-	r := reader{client: c, location: locate(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}
-	if r.isPrediction = ctx.Value(predictionKey{}) != nil; r.isPrediction && len(r.location.current) > 0 {
-		if _, err = r.readHedged(ctx, request, verify); err != nil && ctx.Err() != nil {
-			return retry.NewTimeoutError(ctx, "get blocks from a storage server", err)
-		}
+	return reader{client: c, location: locate(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}, nil
+}
+
+func (c *Client) getLocated(ctx context.Context, request *wire.GetRequest, verify func([]byte) error, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) error {
+	r, err := c.newReader(ctx, request, locate)
+	if err != nil {
 		return err
 	}
 	backoff := newBackoff()
@@ -111,9 +118,6 @@ type reader struct {
 // read asks each replica for the whole request. If none has all blocks, which can happen because each range
 // was put on its own two servers or each copy has another damaged block, it assembles them from several replicas.
 func (r *reader) read(ctx context.Context, request *wire.GetRequest, verify func([]byte) error) error {
-	if len(r.location.current) == 0 {
-		return newUnplacedError()
-	}
 	isIncomplete, err := r.readHedged(ctx, request, verify)
 	if !isIncomplete || countBlocks(request.Ranges) == 1 {
 		return err

@@ -3,17 +3,21 @@ package replica
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"strings"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/hedge"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// readAttempt is the request to one replica.
-type readAttempt struct {
+// readTarget is the state of one replica in a read.
+type readTarget struct {
 	server   *wire.StorageServer
 	rank     int
 	sendTime time.Time
@@ -25,66 +29,104 @@ type readAttempt struct {
 	rejected bool
 }
 
-// readHedged asks each replica at most once: the next one when the last has failed or is late. After a
-// failure, isIncomplete reports whether some replica answered that it lacks a block.
+// hedgedRead is the hedge.Policy that asks each replica at most once: the next one when the last has failed or is late.
+type hedgedRead struct {
+	hedge.Call
+	reader
+	request    *wire.GetRequest
+	blockCount int
+	verify     func([]byte) error
+	// targets is in the order of the attempts.
+	targets      []readTarget
+	nextSendTime time.Time
+	missingCount int
+	isIncomplete bool
+}
+
+// readHedged reports after a failure whether some replica answered that it lacks a block.
 func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verify func([]byte) error) (isIncomplete bool, err error) {
-	type result struct {
-		index    int
-		response *wire.GetResponse
-		err      error
+	if len(r.location.current) == 0 {
+		return false, newUnplacedError()
 	}
-	c, blockCount := r.client, countBlocks(request.Ranges)
-	attempts := c.rankReplicas(r.location, r.rotation)
-	results := make(chan result, len(attempts))
-	hedgeDelay := c.getHedgeDelay(blockCount)
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	isLarge, missingCount := blockCount >= largePutBlocks, 0
-	for sentCount := 0; ctx.Err() == nil; {
-		isWaiting := isLarge && sentCount < len(attempts) && c.isHedgeRedundant(attempts, sentCount)
-		if index := sentCount; index < len(attempts) && !isWaiting {
-			sentCount++
-			attempts[index].sendTime = time.Now()
-			wire.Get.StartTimed(c.pool, attempts[index].server.Address, request, retry.GetAttemptTimeout(ctx), func(response *wire.GetResponse, err error) {
-				results <- result{index, response, err}
-			})
-		} else if !isWaiting && len(results) == 0 && r.abandonAttempts(attempts) {
-			break
+	h := &hedgedRead{reader: *r, request: request, blockCount: countBlocks(request.Ranges), verify: verify, targets: r.client.rankReplicas(r.location, r.rotation)}
+	err = h.Run(ctx, r.client.driver, h)
+	r.restartDelay, h.verify = h.restartDelay, nil // An attempt in flight must not keep the caller's buffers.
+	return h.isIncomplete, err
+}
+
+func (h *hedgedRead) isLarge() bool { return h.blockCount >= largeTransferBlocks }
+
+func (h *hedgedRead) getLatency() *peer.Latency {
+	return &h.client.readLatencies[min(bits.Len(uint(h.blockCount)), sizeClassCount)-1]
+}
+
+func (h *hedgedRead) Advance(ctx context.Context) {
+	if h.AttemptCount == len(h.targets) {
+		if h.abandonAttempts() {
+			h.Finish(h.HandleTimeout(ctx))
 		}
-		select {
-		case result := <-results:
-			attempt := &attempts[result.index]
-			latency := time.Since(attempt.sendTime)
-			if attempt.err = result.err; result.err == nil {
-				attempt.err = checkBlocks(result.response.SealedBlocks, blockCount, verify)
-				if attempt.rejected = attempt.err != nil; !attempt.rejected {
-					c.latency.Record(latency)
-					c.recordRead(blockCount, latency, attempts[:result.index])
-					if isLarge && result.index+1 < sentCount && attempts[result.index+1].err == nil {
-						c.recordRedundantCopy(latency)
-					}
-					c.reportDamage(attempts, request)
-					return false, nil
-				}
-			}
-			if errcode.GetCode(attempt.err) == errcode.DataMissing {
-				if missingCount++; r.isPrediction && missingCount == quorumSize {
-					return true, attempt.err
-				}
-			}
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-		switch {
-		case isWaiting:
-			timer.Reset(min(hedgeDelay, pollInterval))
-		case sentCount < len(attempts):
-			timer.Reset(hedgeDelay)
-		default:
-			timer.Reset(pollInterval)
+		return
+	}
+	if !h.IsDue(h.nextSendTime) || h.AttemptCount > 0 && h.isLarge() && h.isCopyRedundant() {
+		return
+	}
+	hedge.Send(ctx, &h.Call, hedge.Target{Address: h.targets[h.AttemptCount].server.Address}, wire.Get, h.request)
+	initialDelay := timing.Tick
+	if h.isLarge() { // The first bytes follow a handshake, and a needless copy is expensive.
+		initialDelay += 4 * h.client.pool.GetShortestRoundTrip()
+	}
+	h.targets[h.AttemptCount-1].sendTime, h.nextSendTime = h.Now, h.Now.Add(h.getLatency().GetHedgeDelay(initialDelay))
+	h.WakeAt(h.nextSendTime)
+}
+
+func (h *hedgedRead) HandleResult(_ context.Context, attempt *hedge.Attempt) {
+	index := attempt.Number - 1
+	target := &h.targets[index]
+	h.nextSendTime = h.Now
+	if target.err = attempt.Err; target.err == nil {
+		target.err = checkBlocks(attempt.Response.(*wire.GetResponse).SealedBlocks, h.blockCount, h.verify)
+		target.rejected = target.err != nil
+	}
+	if target.err == nil {
+		h.recordSuccess(index)
+		h.client.reportDamage(h.targets, h.request)
+		h.Finish(nil)
+	} else if errcode.GetCode(target.err) == errcode.DataMissing {
+		if h.missingCount++; h.isPrediction && h.missingCount == quorumSize {
+			h.Finish(target.err)
 		}
 	}
-	return summarizeFailures(attempts)
+}
+
+func (h *hedgedRead) HandleTimeout(context.Context) (err error) {
+	h.isIncomplete, err = summarizeFailures(h.targets)
+	return err
+}
+
+// recordSuccess updates the estimates after targets[index] has answered first.
+func (h *hedgedRead) recordSuccess(index int) {
+	latency := h.Now.Sub(h.targets[index].sendTime)
+	h.client.latency.Record(h.Now, latency)
+	h.getLatency().Record(h.Now, latency)
+	for _, overtaken := range h.targets[:index] {
+		if overtaken.err == nil {
+			h.client.recordLateness(overtaken.server)
+		}
+	}
+	if h.isLarge() && index+1 < h.AttemptCount && h.targets[index+1].err == nil {
+		h.client.pool.GetLink().RecordRedundantCopy(h.Now, latency)
+	}
+}
+
+func (h *hedgedRead) isCopyRedundant() bool {
+	sources := make([]peer.Source, len(h.targets))
+	for index, target := range h.targets {
+		sources[index] = peer.Source{Status: h.client.getStatus(target.server.Address), PriorBytes: target.priorBytes}
+		if target.err == nil {
+			sources[index].SendTime = target.sendTime
+		}
+	}
+	return h.client.pool.GetLink().IsDownloadCopyRedundant(&h.Schedule, sources)
 }
 
 func checkBlocks(sealedBlocks []byte, blockCount int, verify func([]byte) error) error {
@@ -97,61 +139,61 @@ func checkBlocks(sealedBlocks []byte, blockCount int, verify func([]byte) error)
 // abandonAttempts reports whether every request in flight is to a silent or stalled server. The read
 // then starts again, since the map may have changed, or another replica may have been repaired. It marks
 // the requests to silent servers as failed.
-func (r *reader) abandonAttempts(attempts []readAttempt) bool {
-	var silent []*readAttempt
+func (h *hedgedRead) abandonAttempts() bool {
+	var silent []*readTarget
 	hasStalledRequest := false
-	for index := range attempts {
-		attempt := &attempts[index]
-		if attempt.err != nil {
+	for index := range h.targets {
+		target := &h.targets[index]
+		if target.err != nil {
 			continue
 		}
-		switch status := r.client.getStatus(attempt.server.Address); {
-		case status.Unresponsive && time.Since(attempt.sendTime) >= pollInterval:
-			silent = append(silent, attempt)
-		case status.AcknowledgedTime.Sub(attempt.sendTime) >= max(r.restartDelay, r.client.GetSlowThreshold()):
+		switch status := h.client.getStatus(target.server.Address); {
+		case status.Unresponsive && h.HasElapsed(target.sendTime, timing.Tick):
+			silent = append(silent, target)
+		case status.GetHoldDuration(target.sendTime) >= max(h.restartDelay, h.client.GetSlowThreshold()):
 			hasStalledRequest = true
 		default:
 			return false
 		}
 	}
-	for _, attempt := range silent {
-		attempt.err = errcode.New(errcode.Unavailable, "server is silent")
+	for _, target := range silent {
+		target.err = errcode.New(errcode.Unavailable, "server is silent")
 	}
 	if hasStalledRequest {
-		r.restartDelay *= 2
+		h.restartDelay *= 2
 	}
 	return true
 }
 
 // summarizeFailures returns a transient error if a replica that has not answered may have the blocks.
-func summarizeFailures(attempts []readAttempt) (isIncomplete bool, err error) {
+func summarizeFailures(targets []readTarget) (isIncomplete bool, err error) {
 	var missingCount, unreachableCount, undecidedCount int
 	var verifyErr, refusal error
-	states := make([]string, len(attempts))
-	for index, attempt := range attempts {
-		states[index] = fmt.Sprintf("%s: %v", attempt.server.Name, attempt.err)
-		switch code := errcode.GetCode(attempt.err); {
-		case attempt.rejected && code != errcode.Corrupt:
-			verifyErr = attempt.err
-		case attempt.rejected:
+	states := make([]string, len(targets))
+	for index, target := range targets {
+		states[index] = fmt.Sprintf("%s: %v", target.server.Name, target.err)
+		switch code := errcode.GetCode(target.err); {
+		case target.rejected && code != errcode.Corrupt:
+			verifyErr = target.err
+		case target.rejected:
 			refusal = errcode.Corrupt
 		case code == errcode.Closed:
-			return false, attempt.err
+			return false, target.err
 		case code == errcode.Corrupt:
 			isIncomplete, refusal = true, errcode.Corrupt
 		case code == errcode.DataMissing:
 			isIncomplete = true
 			missingCount++
-		case isUnreachable(attempt.err):
+		case isUnreachable(target.err):
 			unreachableCount++
-		case attempt.err == nil:
-			states[index] = attempt.server.Name + ": no answer"
-			if attempt.server.Down { // With a hung disk, it still answers pings.
+		case target.err == nil:
+			states[index] = target.server.Name + ": no answer"
+			if target.server.Down { // With a hung disk, it still answers pings.
 				unreachableCount++
 			} else {
 				undecidedCount++
 			}
-		case retry.IsTransient(attempt.err) || code == errcode.StalePlacement:
+		case retry.IsTransient(target.err) || code == errcode.StalePlacement:
 			undecidedCount++
 		case refusal == nil:
 			refusal = code
@@ -161,9 +203,9 @@ func summarizeFailures(attempts []readAttempt) (isIncomplete bool, err error) {
 	switch {
 	case verifyErr != nil: // Such as StaleKeyEpoch, which the caller can fix without the other replicas.
 		return isIncomplete, verifyErr
-	case missingCount == len(attempts):
+	case missingCount == len(targets):
 		return true, errcode.New(errcode.DataMissing, "%s", summary)
-	case missingCount == len(attempts)-1 && unreachableCount == 1:
+	case missingCount == len(targets)-1 && unreachableCount == 1:
 		return true, fmt.Errorf("%w (%w)", errcode.New(errcode.DataMissing, "%s", summary), ErrReplicaUnreachable)
 	case unreachableCount+undecidedCount > 0:
 		return isIncomplete, errcode.New(errcode.Unavailable, "%s", summary)
@@ -172,13 +214,13 @@ func summarizeFailures(attempts []readAttempt) (isIncomplete bool, err error) {
 }
 
 // reportDamage is best effort: the next reader of an unrepaired copy reports it again.
-func (c *Client) reportDamage(attempts []readAttempt, request *wire.GetRequest) {
-	for _, attempt := range attempts {
-		if !attempt.rejected {
+func (c *Client) reportDamage(targets []readTarget, request *wire.GetRequest) {
+	for _, target := range targets {
+		if !target.rejected {
 			continue
 		}
 		for _, blocks := range request.Ranges {
-			_ = wire.ReportDamage.Send(c.pool, attempt.server.Address, &wire.ReportDamageRequest{Range: blocks})
+			_ = wire.ReportDamage.Send(c.pool, target.server.Address, &wire.ReportDamageRequest{Range: blocks})
 		}
 	}
 }

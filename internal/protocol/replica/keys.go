@@ -1,24 +1,28 @@
 package replica
 
 import (
-	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/protocol/hedge"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (
 	// keyTimeout bounds a put's wait for receipt keys, which includes the first handshakes. It allows for a congested
 	// link, because direct copies would not reach a quorum sooner than the requests for the keys.
-	keyTimeout = 10 * time.Second
+	keyTimeout = timing.CallTimeout / 3
 	// lastKeyTimeout replaces it once a quorum of keys is known, unless those took over half as long.
-	lastKeyTimeout = 200 * time.Millisecond
+	lastKeyTimeout = 2 * timing.Tick
 	// maxKeyRequestCount lets a put ask a server again whose dial began during an outage.
 	maxKeyRequestCount = 2
 	// keyRetryDelay outlasts the pool's backoff after a failed dial.
-	keyRetryDelay = 300 * time.Millisecond
+	keyRetryDelay = rpc.MaxRedialDelay + timing.Tick/2
 	// keyRequestTimeout is longer, because a late key still serves later puts.
-	keyRequestTimeout = 15 * time.Second
+	keyRequestTimeout = timing.CallTimeout / 2
 )
 
 // groupKeys has the receipt key of each current server of a location, or nil.
@@ -49,87 +53,131 @@ func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 	return keys, keyCount
 }
 
-// loadKeys asks the healthy servers for the keys that are not cached. Only a put with expensive copies waits for
-// them; any other goes directly to the servers whose keys it lacks.
-func (c *Client) loadKeys(ctx context.Context, l location, blockCount uint32) groupKeys {
-	keys, keyCount := c.getCachedKeys(l)
-	if keyCount == replicaCount {
-		return keys
-	}
-	pending, answered := map[string]bool{}, make(chan string, replicaCount)
-	isExpensive := c.isCopyExpensive(blockCount)
-	isLinkSuspect := isExpensive && c.countHealthyServers(l) < quorumSize
-	var requestCounts [replicaCount]int
-	requestMissingKeys := func() {
-		keys, keyCount = c.getCachedKeys(l) // A connection that fails during the wait takes its key with it.
-		for index, server := range l.current {
-			if keys[index] == nil && !pending[server.Address] && requestCounts[index] < maxKeyRequestCount && (c.isHealthy(server) || isLinkSuspect && !server.Down) {
-				pending[server.Address] = true
-				if requestCounts[index]++; requestCounts[index] == 1 {
-					c.fetchKey(server, answered)
-				} else {
-					time.AfterFunc(keyRetryDelay, func() { c.fetchKey(server, answered) })
-				}
-			}
-		}
-	}
-	if requestMissingKeys(); !isExpensive {
-		return keys
-	}
-	for startTime := time.Now(); len(pending) > 0; requestMissingKeys() {
-		timeout := keyTimeout - time.Since(startTime)
-		if keyCount >= quorumSize {
-			timeout = min(timeout, max(lastKeyTimeout, 2*time.Since(startTime)))
-		}
-		select {
-		case address := <-answered:
-			delete(pending, address)
-		case <-time.After(timeout):
-			for address := range pending {
-				c.markSlow(address)
-			}
-			return keys
-		case <-ctx.Done():
-			return keys
-		}
-	}
-	return keys
+// keyFetch is the request for one server's key, which concurrent puts share.
+type keyFetch struct {
+	hasEnded atomic.Bool
+	// waiters is guarded by the Client's mutex.
+	waiters []*hedge.Call
 }
 
-func (c *Client) countHealthyServers(l location) (healthyCount int) {
-	for _, server := range l.current {
-		if c.isHealthy(server) {
+// keyWait is the state of a put that lacks keys.
+type keyWait struct {
+	// quorumTime is since when a quorum of keys is known, or zero.
+	startTime, quorumTime time.Time
+	// isBlocking is set if the put waits for the keys.
+	isBlocking bool
+	// isLinkSuspect is set if the client's own link is the likelier cause of unhealthy servers.
+	isLinkSuspect bool
+	requests      [replicaCount]keyRequest
+}
+
+type keyRequest struct {
+	// fetch is nil unless a request is in flight, and dueTime is zero unless one is scheduled.
+	fetch   *keyFetch
+	dueTime time.Time
+	count   int
+}
+
+func (r keyRequest) isPending() bool { return r.fetch != nil || !r.dueTime.IsZero() }
+
+// loadKeys is a step of stageKeys. It asks the healthy servers for the keys that are not cached. Only a put with
+// expensive copies waits for them; any other goes directly to the servers whose keys it lacks.
+func (p *quorumPut) loadKeys() (_ groupKeys, isReady bool) {
+	if p.keyWait == nil {
+		if keys, keyCount := p.client.getCachedKeys(p.location); keyCount == replicaCount {
+			return keys, true
+		}
+		isBlocking := p.isCopyExpensive()
+		p.keyWait = &keyWait{startTime: p.Now, isBlocking: isBlocking, isLinkSuspect: isBlocking && p.countHealthyServers() < quorumSize}
+	}
+	w := p.keyWait
+	keys, keyCount := p.requestMissingKeys()
+	if !w.isBlocking || !slices.ContainsFunc(w.requests[:], keyRequest.isPending) {
+		return keys, true
+	}
+	if keyCount < quorumSize { // A connection that fails during the wait takes its key with it.
+		w.quorumTime = time.Time{}
+	} else if w.quorumTime.IsZero() {
+		w.quorumTime = p.Now
+	}
+	isLastKeyLate := keyCount >= quorumSize && p.HasElapsed(w.quorumTime, max(lastKeyTimeout, 2*w.quorumTime.Sub(w.startTime)))
+	if !isLastKeyLate && !p.HasElapsed(w.startTime, keyTimeout) {
+		return keys, false
+	}
+	for index, request := range w.requests {
+		if request.isPending() {
+			p.client.recordLateness(p.location.current[index])
+		}
+	}
+	return keys, true
+}
+
+// requestMissingKeys returns the cached keys.
+func (p *quorumPut) requestMissingKeys() (keys groupKeys, keyCount int) {
+	w := p.keyWait
+	for index, request := range w.requests { // This precedes getCachedKeys, so that a key that arrives in between is not taken for a failure.
+		if request.fetch != nil && request.fetch.hasEnded.Load() {
+			w.requests[index].fetch = nil
+		}
+	}
+	keys, keyCount = p.client.getCachedKeys(p.location)
+	for index, server := range p.location.current {
+		request := &w.requests[index]
+		if keys[index] != nil {
+			*request = keyRequest{count: request.count}
+		} else if !request.isPending() && request.count < maxKeyRequestCount && (p.client.isHealthy(server, p.Now) || w.isLinkSuspect && !server.Down) {
+			request.dueTime = p.Now.Add(time.Duration(request.count) * keyRetryDelay)
+		}
+		if !request.dueTime.IsZero() && p.IsDue(request.dueTime) {
+			*request = keyRequest{fetch: p.fetchKey(server), count: request.count + 1}
+		}
+	}
+	return keys, keyCount
+}
+
+func (p *quorumPut) countHealthyServers() (healthyCount int) {
+	for _, server := range p.location.current {
+		if p.client.isHealthy(server, p.Now) {
 			healthyCount++
 		}
 	}
 	return healthyCount
 }
 
-// fetchKey sends the server's address to answered once its key is cached or the request has failed.
-// Concurrent callers share one request.
-func (c *Client) fetchKey(server *wire.StorageServer, answered chan<- string) {
+// fetchKey starts or joins the request for the key of server. Its end wakes the put, if that waits for it.
+func (p *quorumPut) fetchKey(server *wire.StorageServer) *keyFetch {
+	c := p.client
 	c.mutex.Lock()
-	waiters, isCached := c.keyWaiters[server.Name], c.receiptKeys[server.Name].ReceiptKey != nil
-	if isCached {
-		answered <- server.Address
-	} else {
-		c.keyWaiters[server.Name] = append(waiters, answered)
+	fetch, isInFlight := c.keyFetches[server.Name]
+	if !isInFlight {
+		fetch = new(keyFetch)
+		c.keyFetches[server.Name] = fetch
+	}
+	if p.keyWait.isBlocking {
+		fetch.waiters = append(fetch.waiters, &p.Call)
 	}
 	c.mutex.Unlock()
-	if isCached || len(waiters) > 0 {
-		return
+	if !isInFlight {
+		wire.GetReceiptKey.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, keyRequestTimeout, func(key *wire.ReceiptKey, _ error) {
+			for _, waiter := range c.endKeyFetch(server, key) {
+				waiter.Wake()
+			}
+		})
 	}
-	wire.GetReceiptKey.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, keyRequestTimeout, func(key *wire.ReceiptKey, err error) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if err == nil {
-			c.receiptKeys[server.Name] = cachedKey{key, time.Now()}
-		}
-		for _, waiter := range c.keyWaiters[server.Name] {
-			waiter <- server.Address
-		}
-		delete(c.keyWaiters, server.Name)
-	})
+	return fetch
+}
+
+// endKeyFetch takes a nil key after a failure.
+func (c *Client) endKeyFetch(server *wire.StorageServer, key *wire.ReceiptKey) (waiters []*hedge.Call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if key != nil {
+		c.receiptKeys[server.Name] = cachedKey{key, time.Now()}
+	}
+	fetch := c.keyFetches[server.Name]
+	delete(c.keyFetches, server.Name)
+	fetch.hasEnded.Store(true)
+	return fetch.waiters
 }
 
 func (c *Client) dropKey(server *wire.StorageServer) {

@@ -17,7 +17,7 @@ func TestDeletedVersionIsReportedDespiteHungDisk(t *testing.T) {
 		request := &wire.GetRequest{Ranges: []*wire.FragmentRange{newRange(0, 1)}}
 		for range 3 { // Each replica is asked first once.
 			start := time.Now()
-			require.ErrorIs(t, c.client.Get(replica.WithPrediction(newContext(t)), request, nil), errcode.DataMissing)
+			require.ErrorIs(t, c.client.GetPredicted(newContext(t), request, nil), errcode.DataMissing)
 			require.Less(t, time.Since(start), 200*time.Millisecond)
 		}
 

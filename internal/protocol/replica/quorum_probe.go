@@ -2,13 +2,13 @@ package replica
 
 import (
 	"context"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const quorumProbeTimeout = 2 * time.Second
+const quorumProbeTimeout = timing.TransferPause
 
 // ProbeQuorum reports whether a quorum of a range's servers answers a request. It reports false only after
 // quorumProbeTimeout or the end of ctx, so a caller that repeats it needs no backoff.

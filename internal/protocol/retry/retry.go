@@ -11,21 +11,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
-
-// maxAttemptTimeout bounds how long a request that its caller has abandoned occupies a connection.
-const maxAttemptTimeout = 2 * time.Minute
-
-// maxHoldDuration is as long as still lets a second copy finish within a call's default timeout of 30 s.
-const maxHoldDuration = 22 * time.Second
-
-// IsRequestStuck reports whether a server that answers pings has held a request since sendTime for so long that
-// its handler may be stuck. Callers repeat such a request only once, because copies add to an overload.
-func IsRequestStuck(status rpc.ServerStatus, sendTime time.Time) bool {
-	return status.AcknowledgedTime.Sub(sendTime) >= maxHoldDuration
-}
 
 // IsTransient reports whether the same request may succeed later or on another server.
 func IsTransient(err error) bool {
@@ -35,9 +24,9 @@ func IsTransient(err error) bool {
 
 // GetAttemptTimeout returns the timeout of a request that is sent now under ctx.
 func GetAttemptTimeout(ctx context.Context) rpc.Timeout {
-	timeout := rpc.Timeout{Duration: maxAttemptTimeout, Timer: progress.GetTimer(ctx)}
+	timeout := rpc.Timeout{Duration: timing.MaxRequestLifetime, Timer: progress.GetTimer(ctx)}
 	if deadline, ok := progress.GetDeadline(ctx); ok {
-		timeout.Duration = min(max(time.Until(deadline), 1), maxAttemptTimeout)
+		timeout.Duration = min(max(time.Until(deadline), 1), timing.MaxRequestLifetime)
 	}
 	return timeout
 }

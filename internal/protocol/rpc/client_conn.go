@@ -12,20 +12,22 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 )
 
 const (
-	dialTimeout = 5 * time.Second
+	dialTimeout = timing.CallTimeout / 6
 	// clientHandshakeTimeout outlasts the queue of a server that all clients dial at once. A shorter one
 	// would waste the server's work on handshakes that their clients have abandoned.
-	clientHandshakeTimeout = 20 * time.Second
+	clientHandshakeTimeout = 4 * dialTimeout
 	// redialHandshakeTimeout applies instead after a failure, and doubles each time it expires. Of thousands
 	// of handshakes with a restarting server a few hang, and must end before that server leads again.
-	redialHandshakeTimeout = 2 * time.Second
-	minRedialDelay         = 10 * time.Millisecond
-	maxRedialDelay         = 250 * time.Millisecond
+	redialHandshakeTimeout = timing.TransferPause
+	minRedialDelay         = timing.Tick / 10
+	// MaxRedialDelay bounds how long calls fail at once after a failed dial.
+	MaxRedialDelay = 5 * timing.Tick / 2
 	// idleRedialFactor multiplies the backoff while no call needs the connection. It spreads the
 	// handshakes of all clients over seconds after a server's restart.
 	idleRedialFactor = 8
@@ -33,25 +35,27 @@ const (
 
 // pendingCall is a request that awaits its response.
 type pendingCall struct {
-	method      *descriptor
-	requestSize int
-	// response is decoded before complete is called with nil.
+	method *descriptor
+	// response is decoded before finish is called with nil. It is nil for a one-way request.
 	response Message
-	// complete is nil for a one-way request.
+	// The result goes to observer or, if that is nil, to complete.
+	observer  CallObserver
 	complete  func(error)
-	startTick int
-	// timestamp is the result of getTimestamp at the start.
-	timestamp uint64
-	// expectedTicks delays the pings that the call causes.
-	expectedTicks int
+	monitored peer.Call
 	// step is the pool's Traffic.StepCount once the call is answered, at least.
 	step int64
-	// deadline is zero if there is none, or if the caller enforces it.
-	deadline time.Time
-	// timeout is what remains until deadline after each progress.
-	timeout time.Duration
-	// timer is the caller's, or nil.
-	timer *progress.Timer
+	// timeout has no Duration if the caller enforces it.
+	timeout Timeout
+	// credit is the time that the call has spent behind bulk bytes.
+	credit time.Duration
+}
+
+func (call *pendingCall) finish(err error) {
+	if call.observer != nil {
+		call.observer.HandleResult(err)
+	} else {
+		call.complete(err)
+	}
 }
 
 // clientConn is one connection attempt and, if it succeeds, the connection. It is never reused after
@@ -68,14 +72,17 @@ type clientConn struct {
 	handshakeTimeout     time.Duration
 	nextHandshakeTimeout atomic.Int64
 	failure              atomic.Pointer[connFailure]
-	liveness
-	transit
+	monitor              *peer.Monitor
+	// isReadingBulk is set during the payload of a bulk response. The reader owns it.
+	isReadingBulk bool
 
-	mutex      sync.Mutex
-	conn       Conn
-	calls      map[uint64]pendingCall
-	lastCallID uint64
-	batch      requestBatch
+	mutex           sync.Mutex
+	conn            Conn
+	calls           map[uint64]pendingCall
+	lastCallID      uint64
+	batch           requestBatch
+	tickTimer       *time.Timer
+	isTickScheduled bool
 }
 
 type connFailure struct {
@@ -87,15 +94,14 @@ type connFailure struct {
 
 func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientConn {
 	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
-	c.startTime = time.Now()
+	c.monitor = pool.link.NewMonitor(time.Now(), previous != nil)
 	c.sender.initialize(&pool.queuedBytes)
 	c.sender.isPeerReceiving = func() bool { return time.Since(c.getStatus().TransferTime) < writeTimeout/2 }
 	c.handshakeTimeout = clientHandshakeTimeout
 	c.nextHandshakeTimeout.Store(int64(redialHandshakeTimeout))
 	if previous != nil {
 		c.handshakeTimeout = time.Duration(previous.nextHandshakeTimeout.Load())
-		c.redialDelay = min(max(2*previous.failure.Load().redialDelay, minRedialDelay), maxRedialDelay)
-		c.unresponsive.Store(true)
+		c.redialDelay = min(max(2*previous.failure.Load().redialDelay, minRedialDelay), MaxRedialDelay)
 	}
 	return c
 }
@@ -114,7 +120,8 @@ func (c *clientConn) connect() {
 		return
 	}
 	c.mutex.Lock()
-	c.conn, c.silentTicks = conn, 0
+	c.conn = conn
+	c.monitor.RecordHandshake()
 	c.mutex.Unlock()
 	if c.failure.Load() != nil {
 		conn.Close()
@@ -134,15 +141,15 @@ func (c *clientConn) dial() (Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.pool.ctx, c.handshakeTimeout)
 	defer cancel()
-	peer, err := conn.Handshake(ctx)
+	server, err := conn.Handshake(ctx)
 	if ctx.Err() != nil {
 		c.nextHandshakeTimeout.Store(int64(min(2*c.handshakeTimeout, clientHandshakeTimeout)))
 	}
-	if err == nil && peer.Role != c.target.role {
-		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", peer.Name, peer.Role, c.target.role)
+	if err == nil && server.Role != c.target.role {
+		err = errcode.New(errcode.PermissionDenied, "server %q has role %s, expected %s", server.Name, server.Role, c.target.role)
 	}
 	if err == nil {
-		err = c.pool.admitServer(c, peer.Name)
+		err = c.pool.admitServer(c, server.Name)
 	}
 	if err != nil {
 		conn.Close()
@@ -168,7 +175,7 @@ func (c *clientConn) classifyError(err error) error {
 	if errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.UnsupportedVersion) {
 		return fmt.Errorf("connection to %s: %w: %w", c.target.address, ErrRefused, err)
 	}
-	if !c.established.Load() && isClosedByPeer(err) { // A server at its limit spends no handshake on an explanation.
+	if !c.monitor.IsEstablished() && isClosedByPeer(err) { // A server at its limit spends no handshake on an explanation.
 		err = fmt.Errorf("closed before the server's first message (%w); its log tells whether it is at its limit of connections, which follows from that of file descriptors", err)
 	}
 	return errcode.New(errcode.Unavailable, "connection to %s: %v", c.target.address, err)
@@ -182,7 +189,7 @@ func isClosedByPeer(err error) bool {
 // fail ends the connection and all its calls. Only the first failure counts.
 func (c *clientConn) fail(err error) {
 	failure := &connFailure{err: err}
-	if !c.established.Load() {
+	if !c.monitor.IsEstablished() {
 		now, delay := time.Now(), c.redialDelay/2+rand.N(c.redialDelay/2)
 		failure.redialDelay, failure.redialTime, failure.idleRedialTime = c.redialDelay, now.Add(delay), now.Add(idleRedialFactor*delay)
 	}
@@ -191,12 +198,12 @@ func (c *clientConn) fail(err error) {
 		c.mutex.Unlock()
 		return
 	}
-	c.unresponsive.Store(true)
+	c.monitor.RecordFailure()
 	conn, calls := c.conn, c.calls
 	c.calls = nil
 	c.batch.reset()
-	if c.timer != nil {
-		c.timer.Stop()
+	if c.tickTimer != nil {
+		c.tickTimer.Stop()
 	}
 	c.mutex.Unlock()
 
@@ -208,7 +215,7 @@ func (c *clientConn) fail(err error) {
 		err = notSentError{err}
 	}
 	for _, call := range calls {
-		call.complete(err)
+		call.finish(err)
 	}
 }
 
@@ -225,16 +232,11 @@ func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, er
 			c.target.address, len(c.calls), queuedBytes)
 	}
 	c.scheduleTickLocked()
-	c.lastCallTick = c.tickCount
-	if call.requestSize >= minBulkSize {
-		c.bulkRequestAge.Store(int64(c.getTimestamp()))
-	}
-	if call.complete == nil {
+	call.monitored = c.monitor.RecordRequest(time.Now(), call.method.id, call.monitored.RequestSize)
+	if call.response == nil {
 		return oneWayCallID, 0, nil
 	}
 	c.lastCallID++
-	call.startTick, call.expectedTicks = c.tickCount, c.lastSlowCall.getExpectedTicks(call.method)
-	call.timestamp = c.getTimestamp()
 	c.calls[c.lastCallID] = call
 	return c.lastCallID, len(c.calls), nil
 }
@@ -248,12 +250,10 @@ func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {
 	return call, ok
 }
 
-// Read counts any bytes as a sign of life, so that a long response is not taken for silence.
+// Read reports the connection's bytes to the monitor.
 func (c *clientConn) Read(destination []byte) (int, error) {
 	size, err := c.conn.Read(destination)
-	c.received.Store(true)
-	c.receivedBytes.Add(int64(size))
-	c.recordTransfer()
+	c.monitor.RecordRead(time.Now(), size, c.isReadingBulk)
 	return size, err
 }
 
@@ -262,7 +262,7 @@ func (c *clientConn) readResponses() error {
 	if err := reader.readPreamble(); err != nil {
 		return err
 	}
-	c.markEstablished()
+	c.monitor.RecordEstablishment()
 	for {
 		h, err := reader.readHeader()
 		switch {
@@ -282,7 +282,7 @@ func (c *clientConn) readResponses() error {
 }
 
 func (c *clientConn) readResponse(reader *frameReader, h header) error {
-	c.isReadingBulk = h.payloadSize >= minBulkSize
+	c.isReadingBulk = h.payloadSize >= peer.MinBulkSize
 	payload, err := reader.readPayload(h)
 	c.isReadingBulk = false
 	if err != nil {
@@ -292,7 +292,7 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	if !ok {
 		return nil // The call has timed out or was canceled.
 	}
-	c.recordAnswer(call)
+	c.monitor.RecordResponse(time.Now(), call.monitored)
 	c.pool.traffic.recordResponse(h.payloadSize, call.step)
 	var callErr error
 	if h.kind == kindError {
@@ -305,6 +305,6 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 	if err != nil {
 		callErr = errcode.New(errcode.Unavailable, "decode %s response from %s: %v", call.method.name, c.target.address, err)
 	}
-	call.complete(callErr)
+	call.finish(callErr)
 	return nil
 }

@@ -29,6 +29,6 @@
 //   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not
 //     executed, and Unavailable that it may have been.
 //   - A call may take any time, but a server that answers no ping loses its connection.
-//   - A timeout does not count the time that a call spends behind other bytes on a working link (transit.go).
+//   - A timeout does not count the time that a call spends behind other bytes on a working link (package peer).
 //   - An idle connection has one goroutine on each side, and no timer or send buffer.
 package rpc

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -21,9 +22,6 @@ var (
 	deliverMetaMethod = NewMethod[envelope, rawMessage](0xfffc, "DeliverMeta", RoleMeta, RoleMeta)
 )
 
-// maxForwardTimeout bounds how long a proxy keeps a call whose caller may be gone.
-const maxForwardTimeout = 2 * time.Minute
-
 // AllowMetaForwarding lets a proxy make the call in the name of another metadata server. The handler must accept late
 // and repeated requests. It is part of the declaration.
 func (m *Method[Request, Response]) AllowMetaForwarding() *Method[Request, Response] {
@@ -31,17 +29,27 @@ func (m *Method[Request, Response]) AllowMetaForwarding() *Method[Request, Respo
 	return m
 }
 
-// StartForwarded is like StartTimed, but sends request by way of the metadata server at proxyAddress. If that
+// StartForwarded is like Start, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
 func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
+	observer := &callbackObserver[Response]{callback: callback}
+	m.StartForwardedObserved(pool, proxyAddress, address, request, &observer.response, timeout, observer)
+}
+
+// StartForwardedObserved is StartForwarded with a CallObserver, whose status events concern the proxy.
+func (m *Method[Request, Response]) StartForwardedObserved(pool *Pool, proxyAddress, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
 	outer := &envelope{methodID: m.id, name: address, request: m.addMutationID(any(request).(Message))}
 	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
-		go callback(nil, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
+		go observer.HandleResult(errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
 		return
 	}
 	typed := Method[envelope, Response]{forwardMethod.descriptor}
-	typed.StartTimed(pool, proxyAddress, outer, timeout, func(response *Response, err error) { callback(response, classifyHopError(err)) })
+	typed.StartObserved(pool, proxyAddress, outer, response, timeout, hopObserver{observer})
 }
+
+type hopObserver struct{ CallObserver }
+
+func (o hopObserver) HandleResult(err error) { o.CallObserver.HandleResult(classifyHopError(err)) }
 
 // classifyHopError turns the errors that concern one hop, and not the request, into Unavailable. A server
 // of the first release has neither forwarding method.
@@ -98,8 +106,8 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 		call.reply(nil, errcode.New(errcode.Overloaded, "%q has %d forwarded calls, which is its share of the limit of %d", caller.Name, share.Load(), maxConnCalls))
 	default:
 		timeout := time.Duration(call.header.timeoutMillis) * time.Millisecond
-		if timeout == 0 || timeout > maxForwardTimeout {
-			timeout = maxForwardTimeout
+		if timeout == 0 || timeout > timing.MaxRequestLifetime {
+			timeout = timing.MaxRequestLifetime
 		}
 		inner := &envelope{methodID: outer.methodID, role: caller.Role, isMember: caller.IsMember, name: caller.Name, request: outer.request}
 		method := deliverMethod

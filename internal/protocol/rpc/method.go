@@ -68,7 +68,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 	}
 	response := new(Response)
 	done := make(chan error, 1)
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timer: progress.GetTimer(ctx), complete: func(err error) { done <- err }}
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, complete: func(err error) { done <- err }}
 	conn, callID, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout)
 	if err != nil {
 		return nil, err
@@ -94,26 +94,50 @@ func (d *descriptor) newContextError(ctx context.Context, address string) error 
 // block. A timeout of 0 means none; expiry is noticed within 100 ms and gives Unavailable.
 // Time that the call spends behind other bytes on a working link does not count.
 func (m *Method[Request, Response]) Start(pool *Pool, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
-	m.StartTimed(pool, address, request, Timeout{Duration: timeout}, callback)
+	observer := &callbackObserver[Response]{callback: callback}
+	m.StartObserved(pool, address, request, &observer.response, Timeout{Duration: timeout}, observer)
 }
 
-// StartTimed is Start for a request that is part of a longer call.
-func (m *Method[Request, Response]) StartTimed(pool *Pool, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
-	response := new(Response)
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: timeout.Duration, timer: timeout.Timer, complete: func(err error) {
-		if err != nil {
-			callback(nil, err)
-			return
-		}
-		callback(response, nil)
-	}}
-	if call.timeout > 0 {
-		call.deadline = time.Now().Add(call.timeout)
-	}
-	if _, _, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), call.timeout); err != nil {
-		go callback(nil, notSentError{err})
+// Timeout limits a call that is started without a context. The time that its bytes spend behind others on
+// a working link does not count.
+type Timeout struct {
+	// Duration is 0 for no limit.
+	Duration time.Duration
+	// Timer, if not nil, is credited with that time too.
+	Timer *progress.Timer
+}
+
+// CallObserver receives the events of one request. Its methods never run on the goroutine that starts the request, and must not block.
+type CallObserver interface {
+	// HandleResult runs exactly once. If err is nil, the response has been decoded.
+	HandleResult(err error)
+	// HandleStatusChange runs within peer.MaxFirstEventDelay of the start, and then whenever the server's health changes
+	// or it has answered a ping, while the request is in flight. The last one may follow HandleResult.
+	HandleStatusChange()
+}
+
+// StartObserved is Start for a request that is part of a longer call.
+func (m *Method[Request, Response]) StartObserved(pool *Pool, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: timeout, observer: observer}
+	if _, _, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout.Duration); err != nil {
+		go observer.HandleResult(notSentError{err})
 	}
 }
+
+type callbackObserver[Response any] struct {
+	response Response
+	callback func(*Response, error)
+}
+
+func (o *callbackObserver[Response]) HandleResult(err error) {
+	if err != nil {
+		o.callback(nil, err)
+		return
+	}
+	o.callback(&o.response, nil)
+}
+
+func (*callbackObserver[Response]) HandleStatusChange() {}
 
 // Send sends a one-way request without blocking, in order with those of Start. The server discards the
 // handler's reply, so a nil error means only that the request was queued.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 )
 
 // Pool is the calling side: one lazily dialled, multiplexed connection per server. After a connection
@@ -21,13 +22,8 @@ type Pool struct {
 	queuedBytes atomic.Int64
 	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
-	// nearest is the connection with the shortest round trip.
-	nearest atomic.Pointer[clientConn]
-	windows [Download + 1]window
-	// receiveAge is the pool's age when a server last sent anything, and transferAge when a connection last moved
-	// bulk bytes, each to within a tick.
-	startTime               time.Time
-	receiveAge, transferAge atomic.Int64
+	link        peer.Link
+	windows     [Download + 1]window
 
 	mutex sync.RWMutex
 	// conns is nil after Close.
@@ -45,17 +41,11 @@ type endpoint struct {
 // NewPool returns a Pool without connections.
 func NewPool(network Network) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}, startTime: time.Now()}
+	p := &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}}
 	for direction := range p.windows {
-		p.windows[direction].pool, p.windows[direction].active = p, map[*transfer]struct{}{}
+		p.windows[direction].link, p.windows[direction].active = &p.link, map[*transfer]struct{}{}
 	}
 	return p
-}
-
-func (p *Pool) getAge() int64 { return int64(time.Since(p.startTime)) }
-
-func (p *Pool) getTime(age *atomic.Int64) time.Time {
-	return p.startTime.Add(time.Duration(age.Load()))
 }
 
 // Close fails all calls with Closed and waits for the connections to end. It must not be called from
@@ -75,23 +65,7 @@ func (p *Pool) Close() {
 func newPoolClosedError() error { return errcode.New(errcode.Closed, "connection pool") }
 
 // ServerStatus is what a Pool has observed of a server.
-type ServerStatus struct {
-	// Unresponsive is set if the server has left a ping unanswered, or if the last connection failed
-	// and no new one has been established.
-	Unresponsive bool
-	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first. A faster call lowers it.
-	RoundTrip time.Duration
-	// AcknowledgedTime is when the last answered ping was sent. If a call that was started earlier is
-	// still in flight, its request and response are not waiting behind other traffic: the server has
-	// held it for at least the difference.
-	AcknowledgedTime time.Time
-	// TransferTime is when the connection last moved the bytes of blocks, in either direction, or zero.
-	TransferTime time.Time
-	// ReceivedBytes counts what the server has sent on the current connection.
-	ReceivedBytes int64
-	// DialTime is when the current connection was begun.
-	DialTime time.Time
-}
+type ServerStatus = peer.Status
 
 // GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
 // avoids unresponsive servers still learns of their recovery.
@@ -102,21 +76,25 @@ func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
 	return ServerStatus{}
 }
 
-// GetShortestRoundTrip returns the time of the fastest ping or call to the nearest responsive server, or 0 before
-// the first. It reflects distance, and hardly load.
-func (p *Pool) GetShortestRoundTrip() time.Duration {
-	if nearest := p.nearest.Load(); nearest != nil {
-		return time.Duration(nearest.shortestRoundTrip.Load())
+// GetLink returns what the pool's connections have observed together.
+func (p *Pool) GetLink() *peer.Link { return &p.link }
+
+// GetShortestRoundTrip returns the distance to the nearest responsive server, or 0 before the first answer.
+func (p *Pool) GetShortestRoundTrip() time.Duration { return p.link.GetShortestRoundTrip() }
+
+// RecordLateness sets the LateTime of a server.
+func (p *Pool) RecordLateness(address string, role Role) {
+	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
+		conn.monitor.RecordLateness(time.Now())
 	}
-	return 0
 }
 
 // ProbeServer pings a connected server, for a caller that must notice silence sooner than Unresponsive
-// does. Called every ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
+// does. Called every timing.ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
 // upload. Concurrent callers share pings.
 func (p *Pool) ProbeServer(address string, role Role) {
-	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
-		conn.sendProbe()
+	if conn := p.getConn(endpoint{address, role}, false); conn != nil && conn.monitor.TryProbe(time.Now()) {
+		conn.sendPing()
 	}
 }
 
@@ -140,7 +118,7 @@ func (p *Pool) getConn(target endpoint, create bool) *clientConn {
 	return p.conns[target]
 }
 
-// startCall sends a request. call.complete runs later if and only if the error is nil.
+// startCall sends a request. call.finish runs later if and only if the error is nil.
 func (p *Pool) startCall(address string, call pendingCall, request Message, timeout time.Duration) (*clientConn, uint64, error) {
 	h := header{payloadSize: request.SizeVT(), kind: kindRequest, methodID: call.method.id, timeoutMillis: encodeTimeout(timeout)}
 	if h.payloadSize > MaxMessageSize {
@@ -150,8 +128,8 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 	if conn == nil {
 		return nil, 0, newPoolClosedError()
 	}
-	call.step = p.traffic.recordRequest(h.payloadSize, call.complete == nil)
-	call.requestSize = h.payloadSize
+	call.step = p.traffic.recordRequest(h.payloadSize, call.response == nil)
+	call.monitored.RequestSize = int32(h.payloadSize)
 	callID, callCount, err := conn.addCall(call)
 	if err != nil {
 		return nil, 0, err

@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/blindfs/blindfs/internal/base/timing"
 )
 
 const (
 	// lookupTimeout lets the system's resolver try three name servers twice, for its default of 5 s each.
-	lookupTimeout = 30 * time.Second
+	lookupTimeout = timing.CallTimeout
 	// maxRefreshWait is how long a dial waits for a lookup if it has the host's earlier addresses.
-	maxRefreshWait = time.Second
+	maxRefreshWait = dialTimeout / 5
 	// nextAddressDelay is how long one address of a host is tried alone.
-	nextAddressDelay = 300 * time.Millisecond
+	nextAddressDelay = 3 * timing.Tick
 )
 
 // resolver looks up host names. A lookup outlives the dial that began it, and its result serves the next. An

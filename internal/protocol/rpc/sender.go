@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -17,7 +18,7 @@ const (
 	// maxWriteSize is the most plaintext in one write.
 	maxWriteSize = 256 << 10
 	// writeTimeout ends a connection on which one write does not complete.
-	writeTimeout = 30 * time.Second
+	writeTimeout = timing.CallTimeout
 	// coalesceCallCount is the number of calls in flight from which more frames are expected to follow
 	// at once, so that a goroutine handoff saves more system calls than it costs.
 	coalesceCallCount = 8

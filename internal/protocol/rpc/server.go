@@ -11,13 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/base/workers"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
-	acceptRetryDelay = 100 * time.Millisecond
+	handshakeTimeout = clientHandshakeTimeout / 2
+	acceptRetryDelay = timing.Tick
 )
 
 // Server is the serving side. Register handlers before Serve: a call to a method without one fails

@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // progressInterval is how long a server receives without sending before it sends an unsolicited pong.
 // The client's ping may be queued behind a long upload.
-const progressInterval = 200 * time.Millisecond
+const progressInterval = 2 * timing.Tick
 
 // serverConn is an authenticated connection of a Server.
 type serverConn struct {
@@ -64,7 +65,7 @@ func (c *serverConn) Read(destination []byte) (int, error) {
 	size, err := c.conn.Read(destination)
 	interval := progressInterval
 	if size < len(destination) { // The rest of the frame is still in transit.
-		interval = ProbeInterval
+		interval = timing.ProbeInterval
 	}
 	if c.sent.Swap(false) {
 		c.unansweredTime = time.Now()

@@ -182,7 +182,7 @@ func classifyTLSError(err error) error {
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
 		// crypto/tls does not export the type of a received alert. These are the codes of RFC 8446, section 6.
 		if alert.Err.Error() == tls.AlertError(45).Error() {
-			return errcode.New(errcode.Unavailable, "this node's certificate is outside its dates by the peer's clock: %v", err)
+			return errcode.New(errcode.Unavailable, "this node's certificate is expired or not yet valid by the peer's clock: %v", err)
 		}
 		for _, code := range []tls.AlertError{42, 43, 44, 46, 48, 116} {
 			if alert.Err.Error() == code.Error() {

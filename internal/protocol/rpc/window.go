@@ -7,24 +7,14 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
 )
 
-const (
-	// targetTransitTime is how much of the link's time the admitted transfers take, beyond targetRoundTrips.
-	targetTransitTime = time.Second
-	targetRoundTrips  = 4
-	// stallTime is how long, beyond targetRoundTrips, a transfer counts against the limit without progress.
-	stallTime = 500 * time.Millisecond
-	// initialWindowSize applies again after windowIdleTime, because a laptop may have changed its network.
-	initialWindowSize = 1 << 20
-	windowIdleTime    = 10 * time.Second
-	minWindowSize     = 256 << 10
-	// maxWindowGrowth bounds the limit by the bytes that were measured, because a burst says little about a rate.
-	maxWindowGrowth = 8
-	// maxSmallTransferSize divides the transfers into two classes, each with the whole limit, so that an
-	// interactive call does not wait for all of a bulk copy.
-	maxSmallTransferSize = 64 << 10
-)
+// maxSmallTransferSize divides the transfers into two classes, each with the whole window, so that an
+// interactive call does not wait for all of a bulk copy.
+const maxSmallTransferSize = 64 << 10
 
 // Direction is the way in which a transfer's blocks travel.
 type Direction int
@@ -35,20 +25,25 @@ const (
 	Download
 )
 
-// window bounds the bytes that a Pool has on its link in one direction to what the link carries in about
-// targetTransitTime. Other requests, such as a session's renewals, so never queue for long.
+// Transfer describes a step of a call that moves blocks.
+type Transfer struct {
+	Direction  Direction
+	BlockCount int
+	// IsUrgent admits the transfer before others, because other clients wait for it.
+	IsUrgent bool
+}
+
+// window is the queue that bounds the bytes that a Pool has on its link in one direction to its peer.Rate's estimate.
+// Other requests, such as a session's renewals, so never queue for long.
 type window struct {
-	pool *Pool
+	link *peer.Link
 
 	mutex   sync.Mutex
-	limit   int64
+	rate    peer.Rate
 	classes [2]transferClass
 	active  map[*transfer]struct{}
-	// deliveredBytes counts the transfers that have succeeded.
-	deliveredBytes int64
-	lastEndTime    time.Time
-	// monitor is set while transfers wait.
-	monitor *time.Timer
+	// scanTime is when the stalled transfers were last identified.
+	scanTime time.Time
 }
 
 type transferClass struct {
@@ -64,31 +59,24 @@ type transfer struct {
 	timer    *progress.Timer
 	isUrgent bool
 	// admitted is nil unless the transfer had to wait.
-	admitted      chan struct{}
-	admissionTime time.Time
-	// priorBytes is the window's deliveredBytes at admissionTime.
-	priorBytes int64
-	isStalled  bool
+	admitted chan struct{}
+	// measured is zero until the admission.
+	measured  peer.Transfer
+	isStalled bool
 }
 
-type urgencyKey struct{}
-
-// WithUrgency returns a context whose transfers are admitted before others, because other clients wait for them.
-func WithUrgency(ctx context.Context) context.Context {
-	return context.WithValue(ctx, urgencyKey{}, true)
-}
-
-// RunTransfer calls run, which moves about size bytes, once the pool's window has room. The context of run ends after
-// timeout without progress, or never if that is negative. The wait counts only while nothing arrives from any server. If
-// it times out, run is called with the ended context, and so supplies the error. run must not call RunTransfer.
-func (p *Pool) RunTransfer(ctx context.Context, direction Direction, size int, timeout time.Duration, run func(context.Context) error) error {
+// RunTransfer calls run once the pool's window has room. The context of run ends after timeout without progress, or
+// never if that is negative. The wait counts only while nothing arrives from any server. If it times out, run is
+// called with the ended context, and so supplies the error. run must not call RunTransfer.
+func (p *Pool) RunTransfer(ctx context.Context, description Transfer, timeout time.Duration, run func(context.Context) error) error {
 	ctx, cancel := progress.WithTimeout(ctx, timeout)
 	defer cancel()
+	size := description.BlockCount * format.SealedBlockSize
 	if size == 0 {
 		return run(ctx)
 	}
-	w := &p.windows[direction]
-	t := &transfer{size: int64(size), class: &w.classes[0], timer: progress.GetTimer(ctx), isUrgent: ctx.Value(urgencyKey{}) != nil}
+	w := &p.windows[description.Direction]
+	t := &transfer{size: int64(size), class: &w.classes[0], timer: progress.GetTimer(ctx), isUrgent: description.IsUrgent}
 	if size > maxSmallTransferSize {
 		t.class = &w.classes[1]
 	}
@@ -110,11 +98,8 @@ func (p *Pool) RunTransfer(ctx context.Context, direction Direction, size int, t
 func (w *window) tryAdmit(t *transfer) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.active) == 0 && time.Since(w.lastEndTime) >= windowIdleTime {
-		w.limit = initialWindowSize
-	}
 	class := t.class
-	if len(class.waiting) == 0 && class.activeBytes < w.limit {
+	if len(class.waiting) == 0 && w.hasRoomLocked(class) {
 		w.admitLocked(t)
 		return true
 	}
@@ -123,24 +108,26 @@ func (w *window) tryAdmit(t *transfer) bool {
 		index--
 	}
 	t.admitted, class.waiting = make(chan struct{}), slices.Insert(class.waiting, index, t)
-	if w.monitor == nil {
-		w.monitor = time.AfterFunc(tickInterval, w.runMonitor)
-	}
+	w.releaseStalledLocked(time.Now())
 	return false
 }
 
+func (w *window) hasRoomLocked(class *transferClass) bool {
+	return class.activeBytes == 0 || class.activeBytes < w.rate.WindowSize
+}
+
 func (w *window) admitLocked(t *transfer) {
-	t.admissionTime, t.priorBytes = time.Now(), w.deliveredBytes
+	t.measured = w.rate.BeginTransfer(time.Now())
 	t.class.activeBytes += t.size
 	w.active[t] = struct{}{}
 }
 
 func (w *window) admitWaitingLocked() {
 	for index := range w.classes {
-		for class := &w.classes[index]; len(class.waiting) > 0 && class.activeBytes < w.limit; {
+		for class := &w.classes[index]; len(class.waiting) > 0 && w.hasRoomLocked(class); {
 			t := class.waiting[0]
 			class.waiting[0], class.waiting = nil, class.waiting[1:]
-			t.timer.Advance(w.pool.getTime(&w.pool.receiveAge))
+			t.timer.Advance(w.link.GetReceiveTime())
 			t.timer.Restart()
 			w.admitLocked(t)
 			close(t.admitted)
@@ -151,60 +138,50 @@ func (w *window) admitWaitingLocked() {
 func (w *window) endTransfer(t *transfer, isDelivered bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if t.admissionTime.IsZero() {
+	if t.measured.StartTime.IsZero() {
 		t.class.waiting = slices.DeleteFunc(t.class.waiting, func(other *transfer) bool { return other == t })
 		return
 	}
 	t.setStalled(true)
 	delete(w.active, t)
-	w.lastEndTime = time.Now()
+	var deliveredSize int64
 	if isDelivered {
-		w.pool.receiveAge.Store(w.pool.getAge())
-		w.deliveredBytes += t.size
-		w.updateLimitLocked(t)
+		deliveredSize = t.size
 	}
+	w.rate.EndTransfer(time.Now(), w.link, t.measured, deliveredSize, t.timer.GetState().ProgressTime)
 	w.admitWaitingLocked()
 }
 
-// updateLimitLocked takes the rate of delivery during a transfer. That lowers the limit only if the link delayed the
-// transfer, and not if a server did, or if there was little to send.
-func (w *window) updateLimitLocked(delivered *transfer) {
-	target := targetTransitTime + targetRoundTrips*w.pool.GetShortestRoundTrip()
-	duration := max(time.Since(delivered.admissionTime), target/maxWindowGrowth)
-	measured := int64(float64(w.deliveredBytes-delivered.priorBytes) * float64(target) / float64(duration))
-	if measured > w.limit || delivered.timer.GetState().ProgressTime.Sub(delivered.admissionTime) > target {
-		w.limit = max(measured, minWindowSize)
-	}
-}
-
-// runMonitor credits the waiting transfers, and keeps those that wait for a failed server from blocking them. While the
-// link itself is silent, it admits nothing.
-func (w *window) runMonitor() {
+// handleActivity follows each tick in which a connection has received bytes.
+func (w *window) handleActivity(now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	receiveTime := w.pool.getTime(&w.pool.receiveAge)
-	stallLimit := receiveTime.Add(-stallTime - targetRoundTrips*w.pool.GetShortestRoundTrip())
+	w.releaseStalledLocked(now)
+}
+
+// releaseStalledLocked credits the waiting transfers, and keeps those that wait for a failed server from blocking them.
+// While the link itself is silent, it admits nothing.
+func (w *window) releaseStalledLocked(now time.Time) {
+	if len(w.classes[0].waiting)+len(w.classes[1].waiting) == 0 || now.Before(w.scanTime.Add(timing.ProbeInterval)) {
+		return
+	}
+	w.scanTime = now
+	stallTime, isLinkIdle := w.link.GetStallTime()
 	var stalledBytes int64
 	for t := range w.active {
-		if t.setStalled(t.admissionTime.Before(stallLimit) && t.timer.GetState().ProgressTime.Before(stallLimit)); t.isStalled {
+		if t.setStalled(t.measured.StartTime.Before(stallTime) && t.timer.GetState().ProgressTime.Before(stallTime)); t.isStalled {
 			stalledBytes += t.size
 		}
 	}
-	if w.pool.getTime(&w.pool.transferAge).Before(stallLimit) {
-		w.limit = max(w.limit, 2*stalledBytes) // The link is idle, so the queue drains in a logarithmic number of steps.
+	if isLinkIdle {
+		w.rate.WindowSize = max(w.rate.WindowSize, 2*stalledBytes) // The queue so drains in a logarithmic number of steps.
 	}
 	w.admitWaitingLocked()
-	hasWaiters := false
+	receiveTime := w.link.GetReceiveTime()
 	for index := range w.classes {
 		for _, t := range w.classes[index].waiting {
 			t.timer.Advance(receiveTime)
-			hasWaiters = true
 		}
-	}
-	if hasWaiters {
-		w.monitor.Reset(tickInterval)
-	} else {
-		w.monitor = nil
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
@@ -73,7 +74,7 @@ func (g *Group) hasFastQuorum() bool {
 	fastCount := 1
 	for _, p := range g.listOtherVoters() {
 		// ProbeServer may have shared an earlier ping.
-		if time.Since(g.node.config.Pool.GetServerStatus(p.getAddress(), rpc.RoleMeta).AcknowledgedTime) <= fastLinkTicks*tickInterval+rpc.ProbeInterval {
+		if time.Since(g.node.config.Pool.GetServerStatus(p.getAddress(), rpc.RoleMeta).AcknowledgedTime) <= fastLinkTicks*tickInterval+timing.ProbeInterval {
 			fastCount++
 		}
 	}

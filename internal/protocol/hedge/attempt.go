@@ -1,0 +1,65 @@
+package hedge
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/retry"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+// Target is the destination of an attempt.
+type Target struct {
+	Address string
+	// Proxy is the metadata server that forwards the request to Address, if any.
+	Proxy string
+	// Timeout, if not 0, replaces the timeout of the call's context, which the attempt then does not postpone.
+	Timeout time.Duration
+	// Tag is the policy's own.
+	Tag any
+}
+
+// Attempt is one request of a Call.
+type Attempt struct {
+	Target
+	// Number counts the call's attempts from 1.
+	Number   int
+	SendTime time.Time
+	// Response and Err are valid during Policy.HandleResult. Response is nil unless Err is.
+	Response any
+	Err      error
+
+	call *Call
+	next *Attempt
+}
+
+// Send starts an attempt without blocking, and has encoded request on return. An attempt cannot be canceled.
+func Send[Request, Response any](ctx context.Context, c *Call, target Target, method *rpc.Method[Request, Response], request *Request) *Attempt {
+	attempt, response := &c.firstAttempt, new(Response)
+	if c.AttemptCount++; c.AttemptCount > 1 {
+		attempt = new(Attempt)
+	}
+	*attempt = Attempt{Target: target, Number: c.AttemptCount, SendTime: time.Now(), Response: response, call: c}
+	timeout := rpc.Timeout{Duration: target.Timeout}
+	if target.Timeout == 0 {
+		timeout = retry.GetAttemptTimeout(ctx)
+	}
+	if observer := (*attemptObserver)(attempt); target.Proxy == "" {
+		method.StartObserved(c.driver.pool, target.Address, request, response, timeout, observer)
+	} else {
+		method.StartForwardedObserved(c.driver.pool, target.Proxy, target.Address, request, response, timeout, observer)
+	}
+	return attempt
+}
+
+// attemptObserver keeps the methods of rpc.CallObserver from policies.
+type attemptObserver Attempt
+
+func (a *attemptObserver) HandleResult(err error) {
+	if a.Err = err; err != nil {
+		a.Response = nil
+	}
+	a.call.addResult((*Attempt)(a))
+}
+
+func (a *attemptObserver) HandleStatusChange() { a.call.Wake() }

@@ -1,0 +1,145 @@
+// Package hedge drives a call that may take several attempts on several servers: a put, a get or a metadata request.
+//
+// A Policy decides what to send, and Call.Run is the only loop that waits. It runs a step of the policy after the result of
+// an attempt, after a change of a peer.Status that concerns an attempt in flight, and at the time that the last
+// step has requested from its timing.Schedule. Nothing polls, and a call starts no goroutine and creates no timer.
+package hedge
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/protocol/peer"
+)
+
+// Policy is the state machine of one kind of call. Its methods run on the goroutine of Call.Run.
+type Policy interface {
+	// HandleResult takes an attempt that has ended.
+	HandleResult(ctx context.Context, attempt *Attempt)
+	// Advance sends the attempts that are due. It must test every condition on time through the Call's Schedule.
+	Advance(ctx context.Context)
+	// HandleTimeout returns the error of a call whose ctx has ended.
+	HandleTimeout(ctx context.Context) error
+}
+
+// LateResultHandler is a Policy that also learns from the attempts that end after its call.
+type LateResultHandler interface {
+	// HandleLateResult runs on any goroutine, but never concurrently with another method of the policy. It must not block or use the Call.
+	HandleLateResult(attempt *Attempt)
+}
+
+// Call is meant to be embedded in its Policy. The zero value is ready for one Run.
+type Call struct {
+	timing.Schedule
+	// AttemptCount is the Number of the last attempt.
+	AttemptCount int
+
+	driver       *Driver
+	policy       Policy
+	isFinished   bool
+	err          error
+	firstAttempt Attempt
+
+	mutex sync.Mutex
+	// waiter is nil once Run has returned.
+	waiter *waiter
+	// firstResult and lastResult are the queue of the ended attempts that the policy has not seen.
+	firstResult, lastResult *Attempt
+	isNextSuccessDeferred   bool
+}
+
+// Run returns the error that policy passes to Finish, or that of its HandleTimeout.
+func (c *Call) Run(ctx context.Context, driver *Driver, policy Policy) error {
+	c.driver, c.policy, c.waiter = driver, policy, driver.acquireWaiter()
+	defer c.end()
+	for isFirstStep := true; ; isFirstStep = false {
+		c.Schedule = timing.Schedule{Now: time.Now()}
+		for attempt := c.takeResult(); attempt != nil; attempt = c.takeResult() {
+			policy.HandleResult(ctx, attempt)
+			if attempt.Response = nil; c.isFinished { // Another attempt in flight keeps the Call, and must not keep the response.
+				return c.err
+			}
+			c.Now = time.Now()
+		}
+		if ctx.Err() != nil {
+			return policy.HandleTimeout(ctx)
+		}
+		if policy.Advance(ctx); c.isFinished {
+			return c.err
+		}
+		signals := progress.GetEndSignals(ctx)
+		if !signals.ExpiryTime.IsZero() {
+			c.WakeAt(signals.ExpiryTime)
+		}
+		if isFirstStep && c.AttemptCount > 0 && c.WakeTime.Sub(c.Now) > peer.MaxFirstEventDelay {
+			c.WakeTime = time.Time{} // The connection's own timer causes an earlier step.
+		}
+		c.waiter.wait(signals, c.WakeTime)
+	}
+}
+
+// Finish makes Run return err once the policy's method returns.
+func (c *Call) Finish(err error) { c.isFinished, c.err = true, err }
+
+// DeferNextSuccess spares a wakeup if one successful attempt cannot finish the call: that result waits for the next step. At
+// least two attempts must be in flight when the current step ends.
+func (c *Call) DeferNextSuccess() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isNextSuccessDeferred = true
+}
+
+// Wake causes a step, unless Run has returned. Any goroutine may call it once Run has begun.
+func (c *Call) Wake() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.waiter != nil {
+		c.waiter.signal()
+	}
+}
+
+func (c *Call) addResult(attempt *Attempt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.waiter == nil:
+		c.handleLateResultLocked(attempt)
+		return
+	case c.firstResult == nil:
+		c.firstResult = attempt
+	default:
+		c.lastResult.next = attempt
+	}
+	if attempt.Err != nil || !c.isNextSuccessDeferred {
+		c.waiter.signal()
+	}
+	c.lastResult, c.isNextSuccessDeferred = attempt, false
+}
+
+func (c *Call) takeResult() *Attempt {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	attempt := c.firstResult
+	if c.isNextSuccessDeferred = false; attempt != nil {
+		c.firstResult = attempt.next
+	}
+	return attempt
+}
+
+func (c *Call) end() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.driver.releaseWaiter(c.waiter)
+	for c.waiter = nil; c.firstResult != nil; c.firstResult = c.firstResult.next {
+		c.handleLateResultLocked(c.firstResult)
+	}
+}
+
+func (c *Call) handleLateResultLocked(attempt *Attempt) {
+	if handler, ok := c.policy.(LateResultHandler); ok {
+		handler.HandleLateResult(attempt)
+	}
+}
