@@ -47,3 +47,29 @@ func TestCancellationIsNoTimeout(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestDoneIsClosedIfFirstCalledAfterTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := progress.WithTimeout(t.Context(), time.Second)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+		progress.GetTimer(ctx).Advance(time.Now())
+		start := time.Now()
+		<-ctx.Done()
+		<-progress.GetEndSignals(ctx).Canceled
+		require.Zero(t, time.Since(start))
+		cancel()
+		require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+	})
+}
+
+func TestEndSignalsNeedNoTimer(t *testing.T) {
+	parent := t.Context()
+	allocationCount := testing.AllocsPerRun(100, func() {
+		ctx, cancel := progress.WithTimeout(parent, time.Hour)
+		progress.GetDeadline(ctx)
+		progress.GetEndSignals(ctx)
+		cancel()
+	})
+	require.LessOrEqual(t, allocationCount, 3.0, "the context, its cancel function and one channel")
+}
