@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// wanUploadConcurrency fragments fill a link of 8 Gbit/s at 30 ms. On a slower link, the client's window admits fewer.
+// wanUploadConcurrency fragments fill a link of 8 Gbit/s at 30 ms.
 const wanUploadConcurrency = 32
 
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
@@ -78,7 +78,7 @@ func (u *upload) attachBlocks() {
 func (u *upload) putBlocks(ctx context.Context) error {
 	fragments := replica.NewUpload(u.commit)
 	concurrency := session.TransferConcurrency
-	if u.file.Volume.Client.Meta().IsOnWAN() {
+	if len(fragments.Puts) > concurrency && u.file.Volume.Client.Pool().NeedsConcurrency(rpc.Upload) {
 		concurrency = wanUploadConcurrency
 	}
 	if err := session.RunWithConcurrency(ctx, concurrency, fragments.Puts, u.putFragment); err != nil {

@@ -59,6 +59,7 @@ func TestDownloadIsCopiedOnlyIfItsServerMayBeSlow(t *testing.T) {
 		return peer.Source{Status: peer.Status{TransferTime: now.Add(-pause), ReceivedBytes: receivedBytes}, SendTime: sendTime}
 	}
 	moving, held := newSource(startTime, 0, 1000), newSource(startTime, 0, 1000)
+	intermittent := newSource(startTime, time.Second, 1000)
 	held.AcknowledgedTime = now
 	for name, test := range map[string]struct {
 		sources          []peer.Source
@@ -67,7 +68,7 @@ func TestDownloadIsCopiedOnlyIfItsServerMayBeSlow(t *testing.T) {
 		expectedDelay time.Duration
 	}{
 		"first copy":               {[]peer.Source{moving, {}}, false, 0},
-		"second copy":              {[]peer.Source{moving, newSource(startTime, time.Second, 1000), {}}, false, time.Second},
+		"second copy":              {[]peer.Source{intermittent, intermittent, {}}, false, time.Second},
 		"known slow link":          {[]peer.Source{moving, {}}, true, timing.TransferPause},
 		"paused transfer":          {[]peer.Source{newSource(startTime, timing.TransferPause, 1000), {}}, true, 0},
 		"held request":             {[]peer.Source{held, {}}, true, 0},

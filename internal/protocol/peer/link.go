@@ -77,6 +77,9 @@ func (l *Link) recordActivity(now time.Time, hasReceived, hasTransferred bool) {
 type Rate struct {
 	// WindowSize is the estimate. It is valid after the first BeginTransfer.
 	WindowSize int64
+	// NeedsConcurrency is set while the link has both high latency and a high rate: the last transfer of
+	// initialWindowSize took less than a quarter of targetTransitTime beyond the round trip of a WAN.
+	NeedsConcurrency bool
 	// deliveredBytes counts the transfers that have succeeded.
 	deliveredBytes int64
 	activeCount    int
@@ -108,6 +111,9 @@ func (r *Rate) EndTransfer(now time.Time, link *Link, transfer Transfer, deliver
 	}
 	link.recordActivity(now, true, false)
 	r.deliveredBytes += deliveredSize
+	if deliveredSize >= initialWindowSize {
+		r.NeedsConcurrency = link.IsWAN() && now.Sub(transfer.StartTime) < link.GetShortestRoundTrip()+targetTransitTime/4
+	}
 	target := targetTransitTime + targetRoundTrips*link.GetShortestRoundTrip()
 	duration := max(now.Sub(transfer.StartTime), target/maxWindowGrowth)
 	measured := int64(float64(r.deliveredBytes-transfer.priorBytes) * float64(target) / float64(duration))

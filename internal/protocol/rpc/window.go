@@ -94,6 +94,14 @@ func (p *Pool) RunTransfer(ctx context.Context, description Transfer, timeout ti
 	return err
 }
 
+// NeedsConcurrency reports whether only many concurrent transfers fill the link in direction.
+func (p *Pool) NeedsConcurrency(direction Direction) bool {
+	w := &p.windows[direction]
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.rate.NeedsConcurrency
+}
+
 // tryAdmit queues t if it returns false.
 func (w *window) tryAdmit(t *transfer) bool {
 	w.mutex.Lock()
