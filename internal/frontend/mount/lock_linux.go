@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,15 +88,22 @@ func (u *lockUses) mayBeReleased(owner uint64) bool {
 	return owner != 0
 }
 
-// isLMDBLock reports whether in is the lock of byte 0 that each user of an LMDB database keeps. LMDB waits for a futex
-// in that file, which no other mount could wake. So this lock excludes other mounts too. LMDB always tries an exclusive lock first.
-func (f *fileSystem) isLMDBLock(file *node, in *fuse.LkIn) bool {
-	return in.Lk.End == 0 && f.handles.get(in.Fh).hasTriedExclusiveLock.Load() && slices.ContainsFunc(f.nodes.listDentries(file), func(d *dentry) bool {
-		return d.name == "lock.mdb" || strings.HasSuffix(d.name, "-lock")
-	})
+// lmdbMagic starts the lock file of an LMDB database.
+const lmdbMagic = 0xBEEFC0DE
+
+// isLMDBLock reports whether change is the shared lock of byte 0 that each user of an LMDB database keeps. LMDB waits for a
+// futex in that file, which no other mount could wake. So this lock excludes other mounts too.
+func (f *fileSystem) isLMDBLock(ctx context.Context, file *node, change lock.Lock) (bool, error) {
+	hasLockFileName := func(d *dentry) bool { return d.name == "lock.mdb" || strings.HasSuffix(d.name, "-lock") }
+	if change.Mode != lock.Shared || change.Last != 0 || !slices.ContainsFunc(f.nodes.listDentries(file), hasLockFileName) {
+		return false, nil
+	}
+	var magic [4]byte
+	_, err := f.volume.ReadAt(ctx, file.id, magic[:], 0)
+	return binary.NativeEndian.Uint32(magic[:]) == lmdbMagic, err
 }
 
-func (f *fileSystem) decodeLock(file *node, in *fuse.LkIn) lock.Lock {
+func decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 	change := lock.Lock{
 		Mode:      lock.Mode(slices.Index(lockTypes, in.Lk.Typ)),
 		IsFlock:   in.LkFlags&fuse.LK_FLOCK != 0,
@@ -104,7 +112,7 @@ func (f *fileSystem) decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 		Owner:     in.Owner,
 		ProcessID: in.Lk.Pid,
 
-		ExcludesOtherClients: file.isSharedMemory.Load() || f.isLMDBLock(file, in),
+		ExcludesOtherClients: file.isSharedMemory.Load(),
 	}
 	if change.IsFlock {
 		change.Owner = in.Fh
@@ -117,7 +125,7 @@ func (f *fileSystem) decodeLock(file *node, in *fuse.LkIn) lock.Lock {
 
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
-		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.volume.TestLock(ctx, file.id, f.decodeLock(file, in)) })
+		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.volume.TestLock(ctx, file.id, decodeLock(file, in)) })
 		out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 		if conflict != nil {
 			out.Lk = fuse.FileLock{Start: uint64(conflict.First), End: uint64(conflict.Last), Typ: lockTypes[conflict.Mode], Pid: conflict.ProcessID}
@@ -127,9 +135,6 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 }
 
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if in.Lk.End == 0 && in.Lk.Typ == syscall.F_WRLCK {
-		f.handles.get(in.Fh).hasTriedExclusiveLock.Store(true)
-	}
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		conflict, err := f.retryAfterCloses(ctx, file, func() (*lock.Conflict, error) { return f.tryLock(ctx, file, in) })
 		if conflict != nil && file.lockUses.mayBeReleased(conflict.Owner) {
@@ -182,7 +187,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 	if err := f.waitForExitRelease(ctx, lockOwnerKey{file.id, in.Owner}); err != nil {
 		return nil, err
 	}
-	change := f.decodeLock(file, in)
+	change := decodeLock(file, in)
 	if change.IsFlock && change.Mode != lock.Unlocked {
 		change.ProcessID = f.findFlockHolder(in)
 	}
@@ -199,6 +204,11 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
 			return nil, cmp.Or(err, ctx.Err())
 		}
+	}
+	if isLMDBLock, err := f.isLMDBLock(ctx, file, change); err != nil {
+		return nil, err
+	} else if isLMDBLock {
+		change.ExcludesOtherClients = true
 	}
 	if change.Mode != lock.Unlocked {
 		// The lock can be granted although the request fails. Another thread can also close the file

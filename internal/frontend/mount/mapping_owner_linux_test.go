@@ -86,6 +86,8 @@ func testLMDBLockFileBelongsToOneMount(f *fixture) {
 	for name, expected := range map[string]error{"lock.mdb": syscall.EAGAIN, "database-lock": syscall.EAGAIN, "other": nil} {
 		a, b := f.openOnBothMounts(name)
 		require.NoError(f, setLock(a, unix.F_SETLK, unix.F_WRLCK, 0, 1)) // Each side makes the calls of mdb_env_open.
+		require.NoError(f, a.Truncate(4))
+		getWord(f.mapShared(a, 4), 0).Store(0xBEEFC0DE)
 		require.NoError(f, setLock(a, unix.F_SETLK, unix.F_RDLCK, 0, 1))
 		require.NoError(f, setLock(a, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 1))
 		require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_WRLCK, 0, 1), syscall.EAGAIN)

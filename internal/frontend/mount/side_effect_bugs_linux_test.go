@@ -32,8 +32,7 @@ func testSharedLockOfFirstByte(f *fixture) {
 	require.NoError(f, setLock(b, unix.F_SETLK, unix.F_UNLCK, 0, 1))
 
 	require.ErrorIs(f, setLock(b, unix.F_SETLK, unix.F_WRLCK, 0, 1), unix.EAGAIN)
-	err := setLock(b, unix.F_SETLK, unix.F_RDLCK, 0, 1)
-	knownbug.ExpectFailure(f, "doc1", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(f, setLock(b, unix.F_SETLK, unix.F_RDLCK, 0, 1))
 }
 
 // The kernel cannot move the dentry while a creation holds the lock of the old parent.

@@ -216,8 +216,6 @@ type openHandle struct {
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.
 	isAppender bool
-	// hasTriedExclusiveLock is set by a nonblocking request for an exclusive lock of byte 0 alone.
-	hasTriedExclusiveLock atomic.Bool
 	// chasingReadCount is the number of consecutive reads that have returned the last bytes of the file.
 	chasingReadCount atomic.Int32
 	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.
