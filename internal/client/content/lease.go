@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/progress"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -17,13 +18,13 @@ import (
 
 const (
 	// leaseRenewalInterval is a quarter of the time after which the leader ends a lease.
-	leaseRenewalInterval = 250 * time.Millisecond
+	leaseRenewalInterval = timing.QueueLeaseTimeout / 4
 	// leaseStallTimeout is how long, beyond leaseStallRoundTrips, a client renews its lease without progress, which
 	// is a received grant or a stored fragment. It allows two renewals, so a stalled client blocks the file for 1.5 s.
-	leaseStallTimeout    = 600 * time.Millisecond
+	leaseStallTimeout    = 2*leaseRenewalInterval + timing.Tick
 	leaseStallRoundTrips = 4
 	// leaseProgressTimeout replaces it while a transfer explains the delay. It counts from the last bytes that moved.
-	leaseProgressTimeout = 5 * time.Second
+	leaseProgressTimeout = 5 * timing.QueueLeaseTimeout
 )
 
 // lease renews a grant, and a combiner's later ones, for as long as their holder makes progress.

@@ -9,13 +9,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
 	maxSharedFreezeAge = 500 * time.Millisecond
 	// maxUnfreezeWait bounds the delay that a stalled call causes for the others.
-	maxUnfreezeWait = 5 * time.Second
+	maxUnfreezeWait = timing.FailoverTimeout
 )
 
 // sharedFreeze stands for the overlapping calls that freeze one file.

@@ -25,7 +25,7 @@ const (
 	// DefaultTimeout is the default of Config.Timeout.
 	DefaultTimeout = timing.CallTimeout
 	// CleanupTimeout bounds requests whose loss only delays the release of resources on servers.
-	CleanupTimeout = 2 * time.Second
+	CleanupTimeout = 2 * timing.QueryTimeout
 )
 
 // Config configures a Client and the packages that are built on it.

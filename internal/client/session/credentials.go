@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -13,7 +14,7 @@ const (
 	// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
 	credentialsInterval = time.Minute
 	// majorityTimeout is how long fetchRevocations waits for a majority after the first answer.
-	majorityTimeout = time.Second
+	majorityTimeout = timing.QueryTimeout
 )
 
 // maintainCredentials updates the credentials once before it returns, so that short commands do so too,

@@ -31,7 +31,7 @@ const (
 	largeRequestSize = 32 << 10
 	// maxLinkDelay is how much longer than the link to the nearest server another link may take for a request of less
 	// than peer.MinBulkSize bytes, which carries no block. It lets a silent server become unresponsive first, and is
-	// below the 1 s timeout of queries between metadata servers.
+	// below timing.QueryTimeout.
 	maxLinkDelay = peer.UnresponsiveDelay
 )
 

@@ -27,7 +27,7 @@ import (
 
 const (
 	followInterval = 2 * timing.CallTimeout
-	followTimeout  = timing.CallTimeout / 6
+	followTimeout  = timing.FailoverTimeout
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.

@@ -15,7 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const diagnosisTimeout = 10 * timing.Tick
+const diagnosisTimeout = timing.QueryTimeout
 
 // DiagnoseOutage asks each server for its own state, which needs no quorum but an administrator's
 // certificate. It returns an Unavailable error that says why the cluster group cannot have a leader, or

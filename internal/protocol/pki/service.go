@@ -7,15 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // syncTimeout bounds one exchange of credentials.
-const syncTimeout = 5 * time.Second
+const syncTimeout = timing.FailoverTimeout
 
 // SyncMethod is wire.SyncMetaCredentials or wire.SyncStorageCredentials.
 type SyncMethod = *rpc.Method[wire.ServerCredentials, wire.ServerCredentials]

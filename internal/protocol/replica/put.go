@@ -19,7 +19,7 @@ const (
 	quorumSize   = 2
 	// refreshInterval is how often a put without a quorum checks whether its group has moved. It is
 	// also the timeout of that check, which must not hold up a put that completes meanwhile.
-	refreshInterval = retryDelay
+	refreshInterval = timing.QueryTimeout
 )
 
 // Put stores a fragment on two of its three servers, and returns the epoch of the placement map that it

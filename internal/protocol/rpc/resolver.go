@@ -17,7 +17,7 @@ const (
 	// lookupTimeout lets the system's resolver try three name servers twice, for its default of 5 s each.
 	lookupTimeout = timing.CallTimeout
 	// maxRefreshWait is how long a dial waits for a lookup if it has the host's earlier addresses.
-	maxRefreshWait = dialTimeout / 5
+	maxRefreshWait = timing.QueryTimeout
 	// nextAddressDelay is how long one address of a host is tried alone.
 	nextAddressDelay = 3 * timing.Tick
 )

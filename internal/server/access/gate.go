@@ -33,7 +33,7 @@ import (
 const (
 	// LeaseTimeout outlasts an election in the cluster group, which therefore delays no cached request.
 	LeaseTimeout    = 5 * time.Second
-	refreshInterval = time.Second
+	refreshInterval = LeaseTimeout / 5
 	// maxCachedFacts bounds the cache, which starts afresh when it is full.
 	maxCachedFacts = 1 << 19
 )

@@ -9,15 +9,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// Timeouts count ticks, and a starved process misses ticks, so it does not blame its peers for its own delay.
+// Timeouts count ticks, and a starved process misses ticks, so its own delay does not count against its peers.
 const (
-	tickInterval   = 50 * time.Millisecond
+	tickInterval   = timing.Tick / 2
 	heartbeatTicks = 2
 	electionTicks  = 12 // Raft draws each timeout from 12 to 23 ticks
 )

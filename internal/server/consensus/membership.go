@@ -8,11 +8,11 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -26,7 +26,7 @@ const (
 	topologyKey     = "\x00replacements"
 	maxAddressBytes = 255
 	// livenessTimeout is how long ReplaceMember waits for an answer from the old address.
-	livenessTimeout = 500 * time.Millisecond
+	livenessTimeout = timing.QueryTimeout / 2
 )
 
 // membership holds the newest topology that this server has heard of. Every topology is committed, or forked by a

@@ -9,11 +9,11 @@ package consensus
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -21,7 +21,7 @@ import (
 )
 
 // prerequisiteDelay is how long the leader of group 0 has to deliver a missing prerequisite.
-const prerequisiteDelay = 200 * time.Millisecond
+const prerequisiteDelay = 2 * timing.Tick
 
 var prerequisiteField = new(wire.CommandBatch).ProtoReflect().Descriptor().Fields().ByName("prerequisite").Number()
 

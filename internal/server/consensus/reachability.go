@@ -13,21 +13,22 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
-	reachabilityInterval = time.Second
+	reachabilityInterval = reachabilityTimeout
 	// reachabilityTimeout outlasts the silence after which a connection counts as unresponsive.
-	reachabilityTimeout = time.Second
+	reachabilityTimeout = timing.QueryTimeout
 	// slowLinkCooldown follows a transfer for slow links. The former leader then neither takes group 0 back nor makes another
 	// such transfer, because delays vary, and congestion can come from leading.
 	slowLinkCooldown = 5 * time.Minute
 	// transferRetryDelay replaces slowLinkCooldown while the transfer has not ended the term. Raft aborts a transfer after one
 	// election timeout, during which the group accepts no proposal.
-	transferRetryDelay = 5 * time.Second
+	transferRetryDelay = timing.FailoverTimeout
 )
 
 func (n *Node) runReachabilityChecks() {

@@ -34,6 +34,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -41,15 +42,15 @@ import (
 )
 
 const (
-	surveyTimeout     = time.Second
+	surveyTimeout     = timing.QueryTimeout
 	minSurveyInterval = 5 * time.Millisecond
-	maxSurveyInterval = 200 * time.Millisecond
+	maxSurveyInterval = 2 * timing.Tick
 	// surveyRoundTripCount covers the report, the request for a barrier and its commit, and a spare one.
 	surveyRoundTripCount = 4
 	// barrierTimeout outlasts a survey, because the commit of a barrier can wait for two syncs of a slow disk.
 	barrierTimeout = 2 * maxVoteWriteTicks * tickInterval
 	// idleSurveyInterval is the period at which a server that knows no leader of group 0 asks for the topology.
-	idleSurveyInterval = time.Second
+	idleSurveyInterval = surveyTimeout
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.
 	rejoinWarningInterval = 10 * time.Second
 )

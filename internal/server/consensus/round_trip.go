@@ -3,11 +3,12 @@ package consensus
 import (
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 // maxRoundTrip bounds the effect of a sample that includes a pause of the peer.
-const maxRoundTrip = 2 * time.Second
+const maxRoundTrip = timing.TransferPause
 
 // ExtendTimeout returns timeout plus roundTripCount round trips to the farthest responsive metadata server. A request
 // that is retried with a fixed timeout would never succeed over a slow link.

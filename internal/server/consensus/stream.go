@@ -3,13 +3,14 @@ package consensus
 import (
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 const (
 	// chunkBytes is the size of a stream's requests. It is small because heartbeats share the connection.
 	chunkBytes   = 256 << 10
-	chunkTimeout = 30 * time.Second
+	chunkTimeout = timing.CallTimeout
 	// maxPendingChunks bounds the unanswered chunks of all streams to one peer, beyond one per stream.
 	maxPendingChunks = 64
 	// maxQueueingDelay is how much later than its fastest chunk a stream's chunks may be answered before it

@@ -3,11 +3,11 @@ package meta
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -19,7 +19,7 @@ import (
 )
 
 // queryTimeout bounds each attempt of queryShard, and so how long a shard without a quorum delays the work of the others.
-const queryTimeout = time.Second
+const queryTimeout = timing.QueryTimeout
 
 func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
 	if err := s.router.CheckCaller(caller); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -19,7 +20,7 @@ import (
 const (
 	// divisionTimeout bounds the fences, which are one of the three steps of a batch. Only shards that have just answered a
 	// read are fenced, so one without a quorum rarely costs this time.
-	divisionTimeout = 5 * time.Second
+	divisionTimeout = timing.FailoverTimeout
 	// maxFenceDelay bounds the time that the commits of one batch get to use their shares before the next fence.
 	maxFenceDelay = 250 * time.Millisecond
 )

@@ -12,8 +12,8 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -27,7 +27,7 @@ import (
 
 const (
 	// shareTimeout bounds one request for a share. The client then resends its commit.
-	shareTimeout = 5 * time.Second
+	shareTimeout = timing.FailoverTimeout
 	// shareRoundTripCount covers the request, the survey, the fences and the new division.
 	shareRoundTripCount = 4 * routing.CallRoundTripCount
 )

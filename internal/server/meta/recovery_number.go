@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -17,7 +17,7 @@ import (
 )
 
 // recoveryNumberTimeout bounds one round of calls to the storage servers.
-const recoveryNumberTimeout = 2 * time.Second
+const recoveryNumberTimeout = 2 * timing.QueryTimeout
 
 // reserveRecoveryNumber is consensus.Config.ReserveRecoveryNumber.
 func (s *Server) reserveRecoveryNumber(ctx context.Context, minimum uint32, lostNames []string) (*wire.RecoveryNumber, error) {

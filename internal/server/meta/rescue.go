@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -16,7 +16,7 @@ import (
 )
 
 // revocationQueryTimeout is how long a forced rejoin waits for the revocations of another server.
-const revocationQueryTimeout = 2 * time.Second
+const revocationQueryTimeout = 2 * timing.QueryTimeout
 
 func (s *Server) handleListRevokedAdministrators(context.Context, rpc.Peer, *wire.Empty) (*wire.RevokedAdministrators, error) {
 	names, err := cluster.ListRevokedAdministrators(s.node.Group(format.ClusterGroup))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// statusTimeout lies between the time that the leader waits for a node and the default scrape timeout.
-	statusTimeout = 5 * time.Second
+	statusTimeout = timing.FailoverTimeout
 	// statusInterval is the least time between two queries of all nodes, however often a server is scraped.
 	statusInterval = 2 * time.Second
 )

@@ -7,8 +7,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -19,7 +19,7 @@ import (
 
 const (
 	// recordTimeout bounds the delay of an administrator's first connection.
-	recordTimeout = time.Second
+	recordTimeout = timing.QueryTimeout
 	// maxKnownNames bounds RevokeAdministratorResponse.KnownNames.
 	maxKnownNames = 256
 )

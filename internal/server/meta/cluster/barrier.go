@@ -3,14 +3,14 @@ package cluster
 import (
 	"context"
 	"sync"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
 // barrierTimeout outlasts an election in a shard.
-const barrierTimeout = 5 * time.Second
+const barrierTimeout = timing.FailoverTimeout
 
 // commitBarriers returns once each command that any group's leader has proposed has applied or never will, except in
 // the shards that it returns.

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -89,7 +90,7 @@ func (config *Config) setDefaults() {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.StorageServerCount = max(config.StorageServerCount, placement.ReplicaCount)
-	config.SessionTimeout = cmp.Or(config.SessionTimeout, 15*time.Second)
+	config.SessionTimeout = cmp.Or(config.SessionTimeout, timing.SessionTimeout)
 	config.DownTimeout = cmp.Or(config.DownTimeout, 3*time.Second)
 	config.EvictionDelay = cmp.Or(config.EvictionDelay, time.Minute)
 	config.StatusTimeout = cmp.Or(config.StatusTimeout, 3*time.Second)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -21,11 +22,11 @@ import (
 
 const (
 	// creationTimeout is the age at which a snapshot that is not published is discarded, unless the leader is still creating it.
-	creationTimeout = 10 * time.Second
+	creationTimeout = timing.CallTimeout / 3
 	// creationAttemptTimeout is a call's default timeout, because an attempt takes four commits in a row, however slow the disks are.
-	creationAttemptTimeout = 30 * time.Second
+	creationAttemptTimeout = timing.CallTimeout
 	// freezeWaitTimeout limits the probe and the freeze.
-	freezeWaitTimeout = 10 * time.Second
+	freezeWaitTimeout = timing.CallTimeout / 3
 	// maxSnapshotJobs is the number of scheduled creations, and of drops, that run at once.
 	maxSnapshotJobs = 8
 	// creationLockCount is the number of locks over which volumes are spread.

@@ -16,7 +16,7 @@ const (
 	announcementCreditFactor = 4
 	maxAnnouncementCredit    = 1 << 20
 	// maxResubmissionTimeout bounds the wait for a client that reports a long round trip.
-	maxResubmissionTimeout = 2 * time.Second
+	maxResubmissionTimeout = 2 * LeaseTimeout
 )
 
 // announcements limits the operations that are asked to seal a copy for one combiner.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -17,15 +18,15 @@ const (
 	singleWriterTimeout = 500 * time.Millisecond
 	// A client replaces a combiner whose round trip exceeds twice its own plus preemptionMargin. That happens
 	// at most once per preemptionInterval, because the waiting clients must then seal their operations again.
-	preemptionMargin   = 5 * time.Millisecond
-	preemptionInterval = time.Second
+	preemptionMargin   = timing.WANRoundTrip
+	preemptionInterval = LeaseTimeout
 	// backlogPeriod is how long a new combiner is not replaced while operations wait for its announcement. A series
 	// of nearer clients that crash early would otherwise keep those waiting throughout.
-	backlogPeriod = 3 * time.Second
+	backlogPeriod = 3 * LeaseTimeout
 
 	// A batch is as large as its combiner can receive and commit in targetBatchDuration. It stops renewing
 	// its lease after 5 s, so minBatchBytes needs a link of 1 Mbit/s. maxBatchBytes fits one message.
-	targetBatchDuration = 2 * time.Second
+	targetBatchDuration = 2 * LeaseTimeout
 	minBatchBytes       = 512 << 10
 	maxBatchBytes       = 7 << 20
 	maxBatchOperations  = 2048

@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
@@ -43,7 +44,7 @@ import (
 
 const (
 	// LeaseTimeout is how long a crashed combiner delays the other writers of its file.
-	LeaseTimeout = time.Second
+	LeaseTimeout = timing.QueueLeaseTimeout
 	// progressInterval is how long a Submit call waits before it reports that it is still queued.
 	progressInterval = 8 * time.Second
 	// maxOperationBytes bounds one sealed operation.

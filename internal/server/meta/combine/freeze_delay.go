@@ -2,7 +2,6 @@ package combine
 
 import (
 	"context"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
@@ -10,10 +9,10 @@ import (
 // A write by path commits only if no freeze starts between the check of its path and its commit. So once a freeze
 // has refused the commit of a lease, new freezes of the file wait for the lease to end, for a bounded time.
 const (
-	minFreezeDelay = 2 * time.Second
+	minFreezeDelay = 2 * LeaseTimeout
 	// freezeDelayRoundTrips covers the resolution of a long path.
 	freezeDelayRoundTrips = 16
-	maxFreezeDelay        = 8 * time.Second
+	maxFreezeDelay        = 8 * LeaseTimeout
 )
 
 // freezeDelay is the period in which new freezes wait. The zero value has ended.

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
 // maxBlockingDuration is as long as still lets the waiting operations finish within 30 s.
-const maxBlockingDuration = 26 * time.Second
+const maxBlockingDuration = timing.CallTimeout - 4*LeaseTimeout
 
 // lease is the right of one client to make one commit without competition.
 type lease struct {

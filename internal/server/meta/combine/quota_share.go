@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // shareWaitLifetime is how long a client has to submit an operation again before its ShareWait is forgotten.
-const shareWaitLifetime = 30 * time.Second
+const shareWaitLifetime = timing.CallTimeout
 
 // ShareUnavailableError is wrapped by the transient error of a commit that grows its file and got no share of the quota.
 // That can last for as long as another shard has no quorum.

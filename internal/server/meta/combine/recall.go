@@ -14,7 +14,7 @@ const (
 	// combiner as much. So if the holder proves to have been only late, leases last for extendedLeaseTimeout
 	// during extensionPeriod (journal/scale.md). A crash does not extend them.
 	longQueueLength      = 256
-	extendedLeaseTimeout = 5 * time.Second
+	extendedLeaseTimeout = 5 * LeaseTimeout
 	extensionPeriod      = 30 * time.Second
 )
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -22,7 +23,7 @@ const (
 	// tombstonesPerDelivery keeps the apply time of the target's Raft entry short.
 	tombstonesPerDelivery = 32
 	// deliveryTimeout bounds how long a shard without a quorum delays a pass.
-	deliveryTimeout = time.Second
+	deliveryTimeout = timing.QueryTimeout
 )
 
 // cleaner proposes the cleanup commands of one shard during one term of leadership.

@@ -20,6 +20,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -32,8 +33,8 @@ const (
 	// fetchTimeout and storeTimeout bound the delay that a metadata server without a route to storage
 	// causes before the client tries its own. They grow while the storage servers are congested, because
 	// the client would only repeat the work.
-	fetchTimeout = 200 * time.Millisecond
-	storeTimeout = 500 * time.Millisecond
+	fetchTimeout = 2 * timing.Tick
+	storeTimeout = 5 * timing.Tick
 	// edgeCacheSize is the number of recently committed edge blocks that are kept for the next append.
 	edgeCacheSize = 4096
 )

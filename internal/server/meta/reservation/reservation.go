@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
+	"github.com/blindfs/blindfs/internal/base/timing"
 )
 
 const (
 	// A reservation lasts for baseTimeout and its owner's two round trips. maxTimeout bounds the delay that a crash causes.
-	baseTimeout = time.Second
-	maxTimeout  = 5 * time.Second
+	baseTimeout = timing.QueueLeaseTimeout
+	maxTimeout  = 5 * baseTimeout
 	// Beyond maxCount, a request reserves nothing.
 	maxCount = 4096
 )
