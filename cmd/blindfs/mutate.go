@@ -9,20 +9,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // mutateFile opens or creates the file at l for mutate. It starts over if a conditional removal or rename takes
 // the file away before mutate has changed it. A failure after a creation is also an OutcomeUnknown error: the
 // new file must stay, because another client can have opened it.
 func (l location) mutateFile(ctx context.Context, mutate func(*vfs.File) error) error {
-	checkedContext := content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
-		info, err := l.volume.Stat(ctx, l.path)
-		if err != nil {
-			return format.FileID{}, err
-		}
-		return info.Sys().(*vfs.Attributes).ID, nil
-	})
 	for isCreated := false; ; {
 		file, err := l.volume.OpenFile(ctx, l.path, os.O_WRONLY, 0)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +22,7 @@ func (l location) mutateFile(ctx context.Context, mutate func(*vfs.File) error) 
 			isCreated = isCreated || err == nil
 		}
 		if err == nil {
-			err = mutate(file.WithContext(checkedContext))
+			err = mutate(file.RequireName())
 			if file.Close(); errors.Is(err, content.ErrNameChanged) {
 				continue
 			}

@@ -37,7 +37,7 @@ the file reads as zeros. Each 64 MiB of input is written atomically.`,
 						return err
 					}
 					metaclient.RecordEffect(command.Context())
-					file = file.WithContext(command.Context()) // The other chunks follow the first, wherever its file goes.
+					file = file.IgnoreName() // The other chunks follow the first, wherever its file goes.
 					byteCount, err = readChunk(input, buffer)
 				}
 			})

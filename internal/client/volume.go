@@ -19,6 +19,9 @@ type Volume struct {
 	client *Client
 	opened *session.Volume
 	leases *readlease.Cache
+	// lockScope and firstSessionID determine the guard of Tree and Store. See preconditions.go.
+	lockScope      lock.Scope
+	firstSessionID uint64
 }
 
 // OpenVolume returns a volume with its verified keys.
@@ -36,9 +39,9 @@ func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Vol
 }
 
 func (c *Client) newVolume(opened *session.Volume) *Volume {
-	leases := readlease.New(opened)
-	contents, locks := content.NewStore(c.engine, opened, leases), lock.NewManager(c.locks, opened)
-	return &Volume{Tree: namespace.NewTree(opened, contents, locks, leases), Store: contents, Manager: locks, client: c, opened: opened, leases: leases}
+	leases, guard := readlease.New(opened), c.locks.NewGuard(nil)
+	contents, locks := content.NewStore(c.engine, opened, leases, guard), lock.NewManager(c.locks, opened)
+	return &Volume{Tree: namespace.NewTree(opened, contents, locks, leases, guard), Store: contents, Manager: locks, client: c, opened: opened, leases: leases}
 }
 
 // CheckWritable fails with PermissionDenied if v is a snapshot or the member is a reader.

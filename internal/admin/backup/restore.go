@@ -195,7 +195,7 @@ func (r *importer) attemptWindow(ctx context.Context, window *wire.BackupWindow)
 		return err
 	}
 	shard := r.getShard(window)
-	_, err := r.client.RunOperationOnce(ctx, shard, func(ctx context.Context, operation *wire.OperationID) error {
+	_, err := r.client.RunOperationOnce(ctx, shard, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
 		for {
 			extents, err := r.putWindow(ctx, window, operation)
 			if err != nil {

@@ -96,8 +96,6 @@ func (e *Engine) queuePage(page fragmentedPage) {
 
 // mergeQueuedPages merges one page at a time, until the queue is empty or ctx ends.
 func (e *Engine) mergeQueuedPages(ctx context.Context) {
-	// A merge changes no plaintext, so it depends on no lock.
-	ctx = session.WithoutGuard(ctx)
 	for ctx.Err() == nil {
 		page, delay, isEmpty := e.merges.popDue()
 		if isEmpty {

@@ -20,7 +20,7 @@ type EndLease struct {
 func (s *Store) AcquireEndLease(ctx context.Context, id format.FileID) (_ *EndLease, err error) {
 	t := s.newTransaction(id, mutation{kind: kindAppend})
 	t.isSolo = true
-	if t.operation, err = t.file.BeginOperation(ctx); err != nil {
+	if t.operation, err = t.file.BeginOperation(ctx, t.checks.guard); err != nil {
 		return nil, err
 	}
 	l := &EndLease{store: s, transaction: t}

@@ -34,7 +34,10 @@ func WithNameCheck(ctx context.Context, resolve NameResolver) context.Context {
 
 // enableNameCheck applies an enclosing WithNameCheck. Most files were never frozen, so it starts with a count of 0.
 func (t *transaction) enableNameCheck(ctx context.Context) {
-	if ctx.Value(nameResolverKey{}) != nil && !t.isCreation {
+	if t.checks.resolveName == nil {
+		t.checks.resolveName, _ = ctx.Value(nameResolverKey{}).(NameResolver)
+	}
+	if t.checks.resolveName != nil && !t.isCreation {
 		t.expectedFreezes = &wire.FreezeCount{}
 	}
 }
@@ -44,7 +47,7 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 	if actual == nil || t.expectedFreezes == nil {
 		return nil
 	}
-	id, err := ctx.Value(nameResolverKey{}).(NameResolver)(ctx)
+	id, err := t.checks.resolveName(ctx)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.NotDirectory), errors.Is(err, errcode.FileDeleted), err == nil && id != t.file.ID:
 		return ErrNameChanged

@@ -22,9 +22,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
-func withRemovedPath(ctx context.Context) context.Context {
-	return content.WithNameCheck(ctx, func(context.Context) (format.FileID, error) { return format.FileID{}, fs.ErrNotExist })
-}
+var removedPath = client.Preconditions{ResolveName: func(context.Context) (format.FileID, error) { return format.FileID{}, fs.ErrNotExist }}
 
 func TestAppendsByPathAreCombined(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
@@ -34,7 +32,7 @@ func TestAppendsByPathAreCombined(t *testing.T) {
 		var appending sync.WaitGroup
 		for _, volume := range volumes {
 			appending.Go(func() {
-				_, err := volume.Append(withRemovedPath(t.Context()), file, []byte("record\n"))
+				_, err := volume.Require(removedPath).Append(t.Context(), file, []byte("record\n"))
 				assert.NoError(t, err)
 			})
 		}
@@ -58,7 +56,7 @@ func TestCombinedAppendByPathDoesNotFollowAFreeze(t *testing.T) {
 			time.Sleep(time.Second)
 			result := make(chan error)
 			go func() {
-				_, err := volumes[0].Append(withRemovedPath(t.Context()), file, []byte("by path\n"))
+				_, err := volumes[0].Require(removedPath).Append(t.Context(), file, []byte("by path\n"))
 				result <- err
 			}()
 			time.Sleep(delay)
@@ -110,10 +108,10 @@ func TestLargeAppendByPathFinishesBesideOverlappingFreezes(t *testing.T) {
 		laptop := cluster.OpenVolume("laptop")
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		_, err := laptop.Append(content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
+		_, err := laptop.Require(client.Preconditions{ResolveName: func(ctx context.Context) (format.FileID, error) {
 			_, err := laptop.Stat(ctx, format.RootID)
 			return file, err
-		}), file, data)
+		}}).Append(ctx, file, data)
 		isStopped.Store(true)
 		freezing.Wait()
 		require.NoError(t, err)
@@ -142,7 +140,7 @@ func countAppendsThatOutlastFreezes(t *testing.T, freezeCount int, interval time
 							_, err := volume.Stat(ctx, format.RootID)
 							return file, err
 						}
-						_, err := volume.Append(content.WithNameCheck(t.Context(), resolve), file, []byte("record\n"))
+						_, err := volume.Require(client.Preconditions{ResolveName: resolve}).Append(t.Context(), file, []byte("record\n"))
 						assert.NoError(t, err)
 					})
 				}

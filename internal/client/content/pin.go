@@ -31,7 +31,7 @@ func (s *Store) Pin(ctx context.Context, id format.FileID) (*Pin, error) {
 		return &Pin{file: f, info: info}, err
 	}
 	for {
-		op, err := f.BeginOperation(session.WithoutGuard(ctx)) // A read depends only on the locks of its own file.
+		op, err := f.BeginOperation(ctx, session.AcceptAnySession) // A read depends only on the locks of its own file.
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -22,7 +23,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	if err := f.fetchBlocks(ctx, extents, fetchNormal, func(index uint64) []byte { return blocks[index] }); err != nil {
 		return err
 	}
-	op, err := f.BeginOperation(ctx)
+	op, err := f.BeginOperation(ctx, session.AcceptAnySession) // A reseal changes no plaintext, so it depends on no lock.
 	if err != nil {
 		return err
 	}

@@ -43,8 +43,24 @@ func NewEngine(client *session.Client) *Engine {
 	}
 }
 
-// Store reads and mutates the contents of the files of one volume.
+// Store reads and mutates the contents of the files of one volume. It is an immutable handle, whose mutations carry its checks.
 type Store struct {
+	*storeState
+	checks mutationChecks
+}
+
+// mutationChecks is what a transaction takes from its Store.
+type mutationChecks struct {
+	guard session.Guard
+	// history and resolveName can be nil.
+	history     *WriteHistory
+	resolveName NameResolver
+}
+
+// storeState is shared by all handles.
+type storeState struct {
+	// root is the result of NewStore.
+	root   *Store
 	engine *Engine
 	volume *session.Volume
 	leases *readlease.Cache
@@ -52,14 +68,37 @@ type Store struct {
 }
 
 // NewStore returns the Store of volume, which must belong to the client of engine.
-func NewStore(engine *Engine, volume *session.Volume, leases *readlease.Cache) *Store {
-	return &Store{engine: engine, volume: volume, leases: leases, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
+func NewStore(engine *Engine, volume *session.Volume, leases *readlease.Cache, guard session.Guard) *Store {
+	state := &storeState{engine: engine, volume: volume, leases: leases, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
+	state.root = &Store{state, mutationChecks{guard: guard}}
+	return state.root
+}
+
+// ReplaceGuard returns a handle whose mutations have guard.
+func (s *Store) ReplaceGuard(guard session.Guard) *Store {
+	derived := *s
+	derived.checks.guard = guard
+	return &derived
+}
+
+// RequireOfContents returns a handle for the mutations of one file. They extend history, and fail with ErrWritesLost if
+// a recovery may have lost a part of it. They fail with ErrNameChanged if a conditional change of names has taken the file
+// from the path of resolveName. A nil argument keeps that check of s.
+func (s *Store) RequireOfContents(history *WriteHistory, resolveName NameResolver) *Store {
+	derived := *s
+	if history != nil {
+		derived.checks.history = history
+	}
+	if resolveName != nil {
+		derived.checks.resolveName = resolveName
+	}
+	return &derived
 }
 
 func (s *Store) getFile(id format.FileID) *file {
 	f, ok := s.files.Get(id)
 	if !ok {
-		f = &file{File: s.volume.GetFile(id), store: s, engine: s.engine}
+		f = &file{File: s.volume.GetFile(id), store: s.root, engine: s.engine}
 		s.files.Add(id, f)
 	}
 	return f

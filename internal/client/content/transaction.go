@@ -25,12 +25,13 @@ const minUploadCount = 8
 // transaction applies mutations to one file, in order and as one operation, in as many attempts as that
 // takes.
 type transaction struct {
-	file *file
+	file   *file
+	checks mutationChecks
 	// mutations has more than one element only for a Batch, and is empty only for a combiner.
 	mutations  []mutation
 	isCreation bool
 	condition  generationCondition
-	// expectedFreezes is set under WithNameCheck. The path has led to the file since that many freezes had ended.
+	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
 	// requiredGeneration is that of the WriteHistory, and committedGeneration that of a COMMITTED reply.
 	requiredGeneration, committedGeneration uint64
@@ -72,7 +73,7 @@ func (s *Store) newTransaction(id format.FileID, mutations ...mutation) *transac
 		m.includesEnd = isAfterTruncate || mayReachEdge(state, m.getEnd())
 		isAfterTruncate = isAfterTruncate || m.kind == kindTruncate
 	}
-	return &transaction{file: f, mutations: mutations}
+	return &transaction{file: f, checks: s.checks, mutations: mutations}
 }
 
 // run applies the mutations at most once, and returns the offset at which the first took effect.
@@ -98,7 +99,7 @@ func (t *transaction) runAttempts(ctx context.Context) (offset int64, err error)
 	var sealedResult []byte
 	for {
 		if t.operation == nil {
-			if t.operation, err = t.file.BeginOperation(ctx); err != nil {
+			if t.operation, err = t.file.BeginOperation(ctx, t.checks.guard); err != nil {
 				return 0, err
 			}
 			t.retrier, t.interior = t.file.Volume.NewRetrier(), nil

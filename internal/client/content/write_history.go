@@ -4,6 +4,7 @@ package content
 // place, and its program would publish that. So each of its commits requires the generation of the previous one.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,7 +123,7 @@ func (h *WriteHistory) IncludeCommit(other *WriteHistory) {
 
 // checkHistory precedes an attempt. A recovered shard accepts the old sessions for a while, so the commit repeats the check.
 func (t *transaction) checkHistory(ctx context.Context) error {
-	history := getWriteHistory(ctx, t.file.ID)
+	history := cmp.Or(t.checks.history, getWriteHistory(ctx, t.file.ID))
 	if err := history.check(ctx, t.file.store, t.file.ID, t.operation.ID.Session); err != nil {
 		return err
 	}
@@ -136,5 +137,5 @@ func (t *transaction) checkHistory(ctx context.Context) error {
 
 // extendHistory follows the attempt that has applied.
 func (t *transaction) extendHistory(ctx context.Context) {
-	getWriteHistory(ctx, t.file.ID).recordCommit(t.operation.ID.Session, t.requiredGeneration, t.committedGeneration)
+	cmp.Or(t.checks.history, getWriteHistory(ctx, t.file.ID)).recordCommit(t.operation.ID.Session, t.requiredGeneration, t.committedGeneration)
 }

@@ -232,7 +232,7 @@ func (l *lockedFile) storeRecord(ctx context.Context, sessionID uint64, locks lo
 	if err != nil {
 		return nil, err
 	}
-	op, err := f.BeginOperation(ctx)
+	op, err := f.BeginOperation(ctx, session.AcceptAnySession)
 	if err != nil {
 		return nil, err
 	}

@@ -117,8 +117,8 @@ func TestLostLockFencesItsHolder(t *testing.T) {
 		require.False(t, clienttest.TryLock(t, a, file, lock.Lock{Mode: lock.Shared, First: 9, Last: 9, Owner: 2}))
 		require.Equal(t, "BBB", string(clienttest.ReadFile(t, b, file)))
 
-		unrelated := lock.WithScope(ctx, func(locked format.FileID, _ lock.Lock) bool { return locked == journal })
-		require.NoError(t, a.Truncate(unrelated, journal, 1))
+		unrelated := a.Require(client.Preconditions{LockScope: func(locked format.FileID, _ lock.Lock) bool { return locked == journal }})
+		require.NoError(t, unrelated.Truncate(ctx, journal, 1))
 
 		require.True(t, clienttest.TryLock(t, a, file, clienttest.NewByteLock(lock.Unlocked, 0)))
 		require.False(t, clienttest.TryLock(t, a, file, exclusive))

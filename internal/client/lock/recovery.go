@@ -9,8 +9,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// RecoverSession moves the locks of earlier sessions to sessionID, so that idle holders exclude other clients again.
-func (t *Table) RecoverSession(ctx context.Context, sessionID uint64) {
+// recoverSession moves the locks of earlier sessions to sessionID, so that idle holders exclude other clients again.
+func (t *Table) recoverSession(ctx context.Context, sessionID uint64) {
 	for _, expired := range t.listExpired(sessionID) {
 		_ = expired.requireRecovery(ctx) // A call that depends on the locks reports their loss.
 	}

@@ -42,15 +42,15 @@ type Table struct {
 	auxiliary *Table
 }
 
-// NewTable returns an empty Table, and installs it as the guard of client.
+// NewTable returns an empty Table, whose locks pass to the later sessions of client.
 func NewTable(client *session.Client) *Table {
-	t := newUnguardedTable(client)
-	t.auxiliary = newUnguardedTable(client)
-	client.SetGuard(t)
+	t := newTable(client)
+	t.auxiliary = newTable(client)
+	client.SetSessionRecovery(t.recoverSession)
 	return t
 }
 
-func newUnguardedTable(client *session.Client) *Table {
+func newTable(client *session.Client) *Table {
 	return &Table{client: client, files: map[lockKey]*lockedFile{}, bySession: map[uint64]map[*lockedFile]bool{}}
 }
 
@@ -91,7 +91,7 @@ func (t *Table) runStep(ctx context.Context, file *session.File, step func(conte
 		if previous != nil {
 			<-previous
 		}
-		err = step(session.WithoutGuard(lifetime), locked)
+		err = step(lifetime, locked)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if locked.lastStep == done && len(locked.held) == 0 {
@@ -140,13 +140,21 @@ func (t *Table) listExpired(sessionID uint64) (expired []lockedFile) {
 	return expired
 }
 
-// CheckSession implements session.Guard. It fails if the call depends on a lock of a session before sessionID that
+// NewGuard returns the guard of a mutation that depends on the locks in scope. A nil scope has every lock, since a lock
+// on one file often guards others.
+func (t *Table) NewGuard(scope Scope) session.Guard {
+	return func(ctx context.Context, sessionID uint64) error { return t.checkSession(ctx, sessionID, scope) }
+}
+
+// checkSession fails if scope has a lock of a session before sessionID that
 // cannot be recovered. If it succeeds, the operation and its locks belong to the same session. A shard refuses the
 // operations of an expired session, so the operation applies only while those locks are held.
-func (t *Table) CheckSession(ctx context.Context, sessionID uint64) error {
+func (t *Table) checkSession(ctx context.Context, sessionID uint64, scope Scope) error {
+	if scope == nil {
+		scope, _ = ctx.Value(lockScopeKey{}).(Scope)
+	}
 	for _, locked := range t.listExpired(sessionID) {
-		scope, isScoped := ctx.Value(lockScopeKey{}).(Scope)
-		if !isScoped || slices.ContainsFunc(locked.held, func(held Lock) bool { return scope(locked.file.ID, held) }) {
+		if scope == nil || slices.ContainsFunc(locked.held, func(held Lock) bool { return scope(locked.file.ID, held) }) {
 			if err := locked.requireRecovery(ctx); err != nil {
 				return err
 			}

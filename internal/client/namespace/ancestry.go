@@ -39,12 +39,12 @@ func (a Ancestry) AppendEntry(parent format.FileID, name string, id format.FileI
 func (a Ancestry) selectInnermost() Ancestry { return a[max(0, len(a)-wire.MaxEntryConditions):] }
 
 // ChangeWithin is ChangeIf for entries alone, so it freezes no file. It repeats change after a conflict of another kind.
-func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(context.Context) error) error {
+func (t *Tree) ChangeWithin(ctx context.Context, ancestry Ancestry, change func(conditional *Tree) error) error {
 	if ancestry = ancestry.selectInnermost(); len(ancestry) == 0 {
-		return change(ctx)
+		return change(t)
 	}
 	for attemptCount := 1; ; attemptCount++ {
-		err := change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: ancestry, isAncestry: true}))
+		err := change(t.replaceConditions(conditionSet{conditions: ancestry, isAncestry: true}))
 		if !errors.Is(err, errcode.Conflict) || attemptCount == maxAncestryAttempts {
 			return err
 		}
@@ -94,12 +94,12 @@ func newChangedEntryError(entry EntryCondition) error {
 	return errcode.New(errcode.Conflict, "%q was moved, removed or changed", entry.Name)
 }
 
-// WithAncestry adds ancestry to the conditions of an enclosing ChangeIf, if there is one. It fails with Conflict if
-// it contradicts them, so a path that is resolved again leads to the same entry.
-func WithAncestry(ctx context.Context, ancestry Ancestry) (context.Context, error) {
-	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
-	if !isConditional {
-		return ctx, nil
+// RequireAncestry returns t if that has no conditions, and otherwise a handle that adds ancestry to them. It fails with
+// Conflict if ancestry contradicts them, so a path that is resolved again leads to the same entry.
+func (t *Tree) RequireAncestry(ancestry Ancestry) (*Tree, error) {
+	set := t.conditions
+	if len(set.conditions) == 0 {
+		return t, nil
 	}
 	set.ancestors = slices.Clip(set.ancestors)
 	children := map[entryName]*Info{}
@@ -114,5 +114,5 @@ func WithAncestry(ctx context.Context, ancestry Ancestry) (context.Context, erro
 			return nil, newChangedEntryError(entry)
 		}
 	}
-	return context.WithValue(ctx, conditionKey{}, set), nil
+	return t.replaceConditions(set), nil
 }

@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"context"
 	"io/fs"
 	"sync/atomic"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
@@ -25,9 +25,9 @@ func TestChangeWithinRetriesAttributeConflicts(t *testing.T) {
 		restorer, other := cluster.OpenVolume("restorer"), cluster.OpenVolume("other")
 		info, err := other.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o644})
 		require.NoError(t, err)
-		updateAttributes := func(ctx context.Context) error {
+		updateAttributes := func(volume *client.Volume) error {
 			var attemptCount byte
-			return restorer.UpdateExtendedAttributes(ctx, info.ID, func(attributes map[string][]byte) error {
+			return volume.UpdateExtendedAttributes(t.Context(), info.ID, func(attributes map[string][]byte) error {
 				attributes["user.value"] = []byte("restored")
 				if attemptCount++; attemptCount > conflictCount {
 					return nil
@@ -38,7 +38,7 @@ func TestChangeWithinRetriesAttributeConflicts(t *testing.T) {
 				})
 			})
 		}
-		require.NoError(t, updateAttributes(t.Context()))
+		require.NoError(t, updateAttributes(restorer))
 		err = restorer.ChangeWithin(t.Context(), namespace.Ancestry{}.AppendEntry(format.RootID, "file", info.ID), updateAttributes)
 		require.NoError(t, err)
 	})
@@ -78,8 +78,8 @@ func checkChangeOfBusyInode(t *testing.T, check assert.TestingT, linkDelay time.
 			}
 			return err
 		})
-		err = distant.ChangeWithin(t.Context(), ancestry.AppendEntry(parent, "file", info.ID), func(ctx context.Context) error {
-			_, err := distant.SetAttributes(ctx, info.ID, namespace.AttributeChange{UID: new(uint32(7))})
+		err = distant.ChangeWithin(t.Context(), ancestry.AppendEntry(parent, "file", info.ID), func(conditional *client.Volume) error {
+			_, err := conditional.SetAttributes(t.Context(), info.ID, namespace.AttributeChange{UID: new(uint32(7))})
 			return err
 		})
 		isDone.Store(true)

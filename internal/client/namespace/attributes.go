@@ -291,8 +291,8 @@ func (change AttributeChange) applyTo(opened openedInode) {
 func (t *Tree) retryOnConflict(ctx context.Context, attempt func(context.Context) error) error {
 	ctx, cancel := t.volume.Client.WithTimeout(ctx)
 	defer cancel()
-	set, isConditional := ctx.Value(conditionKey{}).(conditionSet)
-	mayRetry := !isConditional || set.isAncestry && len(set.ancestors) == 0
+	set := t.conditions
+	mayRetry := len(set.conditions) == 0 || set.isAncestry && len(set.ancestors) == 0
 	for {
 		if err := attempt(ctx); !errors.Is(err, errcode.Conflict) || !mayRetry {
 			return err

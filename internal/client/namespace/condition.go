@@ -27,23 +27,27 @@ type EntryCondition struct {
 	descendant []byte
 }
 
-// conditionSet is the context value under conditionKey. Its files were frozen by sessionID, which is 0 if it froze none.
+// conditionSet is what the namespace mutations of a handle require. Its files were frozen by sessionID, which is 0 if it froze none.
 type conditionSet struct {
 	conditions []EntryCondition
 	sessionID  uint64
-	// ancestors are from WithAncestry. They take the room in a request that conditions leave.
+	// ancestors are from RequireAncestry. They take the room in a request that conditions leave.
 	ancestors []EntryCondition
 	// isAncestry is set by ChangeWithin, whose conditions checkAncestry can evaluate.
 	isAncestry bool
 }
 
-type conditionKey struct{}
+func (t *Tree) replaceConditions(set conditionSet) *Tree {
+	derived := *t
+	derived.conditions = set
+	return &derived
+}
 
-// ChangeIf calls change with a context whose namespace mutations apply only while all conditions hold,
+// ChangeIf calls change with a handle whose namespace mutations apply only while all conditions hold,
 // and otherwise fail with Conflict. Writes to the files of the conditions wait until it returns.
-func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change func(context.Context) error) error {
+func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change func(conditional *Tree) error) error {
 	if len(conditions) == 0 {
-		return change(ctx)
+		return change(t)
 	}
 	sessionID, err := t.volume.Client.GetSessionID(ctx)
 	if err != nil {
@@ -67,7 +71,7 @@ func (t *Tree) ChangeIf(ctx context.Context, conditions []EntryCondition, change
 			return err
 		}
 	}
-	return change(context.WithValue(ctx, conditionKey{}, conditionSet{conditions: conditions, sessionID: sessionID}))
+	return change(t.replaceConditions(conditionSet{conditions: conditions, sessionID: sessionID}))
 }
 
 // listExpectedFiles returns the regular files of conditions by ascending ID. A freeze can wait for others to end, so
@@ -90,9 +94,9 @@ func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) erro
 	return err
 }
 
-// addConditions adds the conditions of an enclosing ChangeIf to request.
+// addConditions adds the conditions of the handle to request.
 func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
-	set, _ := ctx.Value(conditionKey{}).(conditionSet)
+	set := t.conditions
 	if set.sessionID != 0 && set.sessionID != request.Operation.Session {
 		return errcode.New(errcode.LockLost, "session %d expired after it checked the conditions", set.sessionID)
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
-	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -33,7 +32,7 @@ func runSlowConditionalChange(ctx context.Context, volume *client.Volume, names 
 		}
 		conditions = append(conditions, namespace.EntryCondition{Parent: format.RootID, Name: name, Expected: &info})
 	}
-	err := volume.ChangeIf(ctx, conditions, func(context.Context) error {
+	err := volume.ChangeIf(ctx, conditions, func(*client.Volume) error {
 		time.Sleep(duration)
 		return nil
 	})
@@ -78,11 +77,11 @@ func TestOnlyWriterFinishesBesideOverlappingConditionalChanges(t *testing.T) {
 				}
 				for _, file := range files {
 					writers.Go(func() (err error) {
-						byPath := content.WithNameCheck(ctx, func(context.Context) (format.FileID, error) { return file, nil })
-						for offset, writeContext := range []context.Context{ctx, byPath} {
+						byPath := writer.Require(client.Preconditions{ResolveName: func(context.Context) (format.FileID, error) { return file, nil }})
+						for offset, handle := range []*client.Volume{writer, byPath} {
 							time.Sleep(time.Second)
 							startTime := time.Now()
-							err = errors.Join(err, writer.WriteAt(writeContext, file, []byte("1"), int64(offset)))
+							err = errors.Join(err, handle.WriteAt(ctx, file, []byte("1"), int64(offset)))
 							assert.Less(t, time.Since(startTime), 5*time.Second, "duration of a write")
 						}
 						return err

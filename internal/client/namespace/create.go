@@ -63,7 +63,7 @@ func (n NewInode) validate() error {
 
 // Create makes an inode under a new name. A regular file appears with all of its Data.
 func (t *Tree) Create(ctx context.Context, parent format.FileID, name string, inode NewInode) (Info, error) {
-	if err := validateNewName(ctx, parent, name); err != nil {
+	if err := t.validateNewName(parent, name); err != nil {
 		return Info{}, err
 	}
 	c := &creation{inode: inode, name: &entryName{parent, name}}

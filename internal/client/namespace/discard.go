@@ -34,7 +34,7 @@ func (t *Tree) discardContents(id format.FileID, sessionID uint64) {
 		t.volume.Client.WaitForAborts() // Then neither the commit nor the link can still apply, unless ctx has ended.
 		backoff := retry.Backoff{Initial: time.Second, Max: time.Minute}
 		for ctx.Err() == nil {
-			err := t.sendDiscard(session.WithoutGuard(ctx), id, sessionID)
+			err := t.sendDiscard(ctx, id, sessionID)
 			if !errors.Is(err, errcode.OutcomeUnknown) && !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.NoSpace) {
 				return
 			}
@@ -45,7 +45,7 @@ func (t *Tree) discardContents(id format.FileID, sessionID uint64) {
 
 // sendDiscard returns the shard's refusal, or errCreatorReplaced once sessionID has ended.
 func (t *Tree) sendDiscard(ctx context.Context, id format.FileID, sessionID uint64) error {
-	_, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, func(ctx context.Context, operation *wire.OperationID) error {
+	_, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
 		if operation.Session != sessionID {
 			return errCreatorReplaced
 		}

@@ -77,8 +77,8 @@ func TestCreationWithFailedConditionLeavesNoContents(t *testing.T) {
 	requireOnlyNamedContents(t, simcluster.Options{}, func(t *testing.T, _ *simcluster.Cluster, writer *client.Volume) {
 		clienttest.EnableReadLeases(writer)
 		ancestry := namespace.Ancestry{}.AppendEntry(format.RootID, "renamed", format.NewFileID())
-		require.ErrorIs(t, writer.ChangeWithin(t.Context(), ancestry, func(ctx context.Context) error {
-			_, err := writer.Create(ctx, format.RootID, "file", smallFile)
+		require.ErrorIs(t, writer.ChangeWithin(t.Context(), ancestry, func(conditional *client.Volume) error {
+			_, err := conditional.Create(t.Context(), format.RootID, "file", smallFile)
 			return err
 		}), errcode.Conflict)
 	})

@@ -23,7 +23,7 @@ const (
 // Link adds a name to an inode that is not a directory. With replace, it atomically takes the name
 // from another such inode.
 func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (Info, error) {
-	if err := validateNewName(ctx, parent, name); err != nil {
+	if err := t.validateNewName(parent, name); err != nil {
 		return Info{}, err
 	}
 	entry := entryName{parent, name}
@@ -68,7 +68,7 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
 		return errcode.New(errcode.InvalidArgument, "rename flags %#x are not supported", flags)
 	}
-	if err := cmp.Or(validateNames(oldName), validateNewName(ctx, newParent, newName)); err != nil {
+	if err := cmp.Or(validateNames(oldName), t.validateNewName(newParent, newName)); err != nil {
 		return err
 	}
 	source, destination := entryName{oldParent, oldName}, entryName{newParent, newName}

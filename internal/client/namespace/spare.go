@@ -76,7 +76,7 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 	targetCount := min(max(len(s.ready)+s.pendingCount+1, minSpareFiles), maxSpareFiles)
 	for s.isEnabled && len(s.ready)+s.pendingCount < targetCount {
 		s.pendingCount++
-		t.volume.Client.StartTask(func(ctx context.Context) { t.addSpareFile(ctx, sessionID) })
+		t.volume.Client.StartTask(func(ctx context.Context) { t.root.addSpareFile(ctx, sessionID) })
 	}
 	return spare, ok
 }
@@ -116,7 +116,7 @@ func (t *Tree) expireSpareFile(id format.FileID) {
 func (t *Tree) deleteSpareFile(spare spareFile) {
 	t.volume.Client.StartTask(func(ctx context.Context) {
 		c := &creation{holdToken: rand.Uint64(), spare: &spare}
-		if _, err := t.attemptCreation(ctx, c); err == nil || errors.Is(err, errcode.OutcomeUnknown) {
+		if _, err := t.root.attemptCreation(ctx, c); err == nil || errors.Is(err, errcode.OutcomeUnknown) {
 			t.openHandle(c.id, c.holdToken, c.sessionID).Close()
 		}
 	})

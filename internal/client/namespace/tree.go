@@ -11,12 +11,24 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// Tree reads and changes the directories and inodes of one volume. It is safe for concurrent use.
+// Tree reads and changes the directories and inodes of one volume. It is an immutable handle, whose mutations carry its
+// guard and conditions, and is safe for concurrent use.
 type Tree struct {
-	volume   *session.Volume
-	contents *content.Store
-	locks    *lock.Manager
-	leases   *readlease.Cache
+	*treeState
+	guard session.Guard
+	// contents has the same guard.
+	contents           *content.Store
+	conditions         conditionSet
+	allowsReservedName bool
+}
+
+// treeState is shared by all handles.
+type treeState struct {
+	// root is the result of NewTree. Background mutations use it, because the checks of a call do not apply to them.
+	root   *Tree
+	volume *session.Volume
+	locks  *lock.Manager
+	leases *readlease.Cache
 
 	// directoryHints predicts the subdirectory of an entry. Every use is checked by a server.
 	directoryHints *lru.Cache[entryName, format.FileID]
@@ -33,12 +45,11 @@ type Tree struct {
 }
 
 // NewTree returns the Tree of volume. contents, locks and leases must be those of the same volume.
-func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manager, leases *readlease.Cache) *Tree {
-	return &Tree{
-		volume:   volume,
-		contents: contents,
-		locks:    locks,
-		leases:   leases,
+func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manager, leases *readlease.Cache, guard session.Guard) *Tree {
+	state := &treeState{
+		volume: volume,
+		locks:  locks,
+		leases: leases,
 
 		directoryHints: session.NewCache[entryName, format.FileID](maxDirectoryHints),
 		recentChildren: session.NewCache[entryName, format.FileID](maxRecentHints),
@@ -47,4 +58,13 @@ func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manage
 		nameEpochs:     session.NewCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  session.NewCache[epochName, []byte](maxDirectoryHints),
 	}
+	state.root = &Tree{treeState: state, guard: guard, contents: contents}
+	return state.root
+}
+
+// ReplaceGuard returns a handle whose mutations have guard.
+func (t *Tree) ReplaceGuard(guard session.Guard) *Tree {
+	derived := *t
+	derived.guard, derived.contents = guard, t.contents.ReplaceGuard(guard)
+	return &derived
 }

@@ -70,8 +70,8 @@ type Client struct {
 	aborts     abortSet
 	// holdSequence is the last wire.UpdateHoldsRequest.Sequence that was issued, less 1.
 	holdSequence atomic.Uint64
-	// guard is nil until SetGuard.
-	guard Guard
+	// recoverSession is nil until SetSessionRecovery.
+	recoverSession func(context.Context, uint64)
 	// startPrivateEpoch is nil until SetPrivateEpochStarter.
 	startPrivateEpoch func(ctx context.Context, volumeName string) error
 

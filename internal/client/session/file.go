@@ -56,11 +56,11 @@ func (f *File) UseKeys(ctx context.Context, use func(*seal.FileKeys) error) erro
 }
 
 // BeginOperation starts an operation in the file's shard.
-func (f *File) BeginOperation(ctx context.Context) (*Operation, error) {
+func (f *File) BeginOperation(ctx context.Context, guard Guard) (*Operation, error) {
 	if err := f.Volume.CheckLive(); err != nil {
 		return nil, err
 	}
-	return f.Volume.Client.BeginOperation(ctx, f.Shard)
+	return f.Volume.Client.BeginOperation(ctx, f.Shard, guard)
 }
 
 // RecordChange records that the client has seen a generation of the file that another client committed.

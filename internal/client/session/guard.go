@@ -7,30 +7,17 @@ import (
 	"sync"
 )
 
-// Guard holds state that ends with a session and that operations depend on, namely locks.
-type Guard interface {
-	// CheckSession precedes each operation of sessionID. It fails if the call that has ctx depends on state
-	// that was lost with an earlier session.
-	CheckSession(ctx context.Context, sessionID uint64) error
-	// RecoverSession runs in the background when sessionID has replaced an earlier session.
-	RecoverSession(ctx context.Context, sessionID uint64)
-}
+// Guard precedes an operation of sessionID. It fails if the operation depends on state, such as a lock, that was lost
+// with an earlier session.
+type Guard func(ctx context.Context, sessionID uint64) error
 
-// SetGuard installs guard. It must precede the first call that opens a session.
-func (c *Client) SetGuard(guard Guard) { c.guard = guard }
+// AcceptAnySession is the Guard of an operation that depends on no earlier session.
+func AcceptAnySession(context.Context, uint64) error { return nil }
 
-type unguardedKey struct{}
-
-// WithoutGuard returns a context whose operations depend on no lock, and so skip Guard.CheckSession.
-func WithoutGuard(ctx context.Context) context.Context {
-	return context.WithValue(ctx, unguardedKey{}, true)
-}
-
-func (c *Client) checkGuard(ctx context.Context, sessionID uint64) error {
-	if c.guard == nil || ctx.Value(unguardedKey{}) != nil {
-		return nil
-	}
-	return c.guard.CheckSession(ctx, sessionID)
+// SetSessionRecovery makes recoverSession run in the background whenever sessionID has replaced an earlier session. It
+// must precede the first call that opens a session.
+func (c *Client) SetSessionRecovery(recoverSession func(ctx context.Context, sessionID uint64)) {
+	c.recoverSession = recoverSession
 }
 
 // abortSet has a channel for each abandoned operation that can still apply. The zero value is empty.

@@ -35,15 +35,12 @@ var ErrReplaced = errcode.New(errcode.SessionExpired, "the session was replaced 
 var ErrAttemptLimit = errors.New("attempt limit reached")
 
 // BeginOperation starts an operation under the current session. It waits for a free slot.
-func (c *Client) BeginOperation(ctx context.Context, shard uint32) (*Operation, error) {
+func (c *Client) BeginOperation(ctx context.Context, shard uint32, guard Guard) (*Operation, error) {
 	session, err := c.GetSessionID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkRecovery(ctx, session); err != nil {
-		return nil, err
-	}
-	if err := c.checkGuard(ctx, session); err != nil {
+	if err := guard(ctx, session); err != nil {
 		return nil, err
 	}
 	slot, sequence, err := c.slots.acquire(ctx, shard)
@@ -156,23 +153,23 @@ func (o *Operation) AbortInBackground() {
 // RunOperation runs a mutation that consists of one request, and whose refusal the shard records as
 // its outcome. If the session ends before the request applies, it calls send again under a new one. If the session
 // ends before the reply arrives, it returns the recorded outcome.
-func (c *Client) RunOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
+func (c *Client) RunOperation(ctx context.Context, shard uint32, guard Guard, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
 	for {
-		if recorded, err = c.attemptOperation(ctx, shard, send); !errors.Is(err, ErrReplaced) {
+		if recorded, err = c.attemptOperation(ctx, shard, guard, send); !errors.Is(err, ErrReplaced) {
 			return recorded, err
 		}
 	}
 }
 
 // RunOperationOnce is RunOperation, but returns ErrReplaced instead of calling send again.
-func (c *Client) RunOperationOnce(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
-	return c.attemptOperation(ctx, shard, send)
+func (c *Client) RunOperationOnce(ctx context.Context, shard uint32, guard Guard, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
+	return c.attemptOperation(ctx, shard, guard, send)
 }
 
-func (c *Client) attemptOperation(ctx context.Context, shard uint32, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
+func (c *Client) attemptOperation(ctx context.Context, shard uint32, guard Guard, send func(context.Context, *wire.OperationID) error) (recorded []byte, err error) {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
-	op, err := c.BeginOperation(ctx, shard)
+	op, err := c.BeginOperation(ctx, shard, guard)
 	if err != nil {
 		return nil, err
 	}

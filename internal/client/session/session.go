@@ -101,8 +101,8 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 		return nil
 	}
 	k.client.meta.NotePlacementEpoch(reply.PlacementEpoch)
-	if (observed == nil || observed.id != renewed.id) && k.isRenewing && k.client.guard != nil {
-		k.client.StartTask(func(ctx context.Context) { k.client.guard.RecoverSession(ctx, renewed.id) })
+	if (observed == nil || observed.id != renewed.id) && k.isRenewing && k.client.recoverSession != nil {
+		k.client.StartTask(func(ctx context.Context) { k.client.recoverSession(ctx, renewed.id) })
 	}
 	if !k.isRenewing {
 		k.isRenewing = k.client.StartTask(func(ctx context.Context) { k.renewPeriodically(ctx, renewed.timeout/renewalsPerTimeout) })

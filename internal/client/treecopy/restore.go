@@ -51,8 +51,7 @@ func Restore(ctx context.Context, volume *client.Volume, source *Node, target Ta
 	if target.Exists && target.NoReplace {
 		return &fs.PathError{Op: "restore", Path: path, Err: errcode.New(errcode.Exists, "the target exists now, and its replacement was not confirmed")}
 	}
-	ctx = namespace.AllowReservedName(ctx)
-	r := &restorer{tree: volume, foreignInodes: map[format.FileID]bool{}}
+	r := &restorer{tree: volume.AllowReservedName(), foreignInodes: map[format.FileID]bool{}}
 	for {
 		r.copies = map[format.FileID]*linkedCopy{}
 		foreignCount := len(r.foreignInodes)
@@ -100,7 +99,7 @@ func (r *restorer) verifyCopies(ctx context.Context) error {
 		if err == nil && info.LinkCount > copied.nameCount {
 			r.foreignInodes[copied.id] = true
 		} else if err == nil {
-			err = r.restoreAttributes(ctx, copied.unverifiedSource, info)
+			err = restoreAttributes(ctx, r.tree, copied.unverifiedSource, info)
 		}
 		if err != nil {
 			return err
@@ -158,8 +157,8 @@ func (r *restorer) restoreInode(ctx context.Context, source *Node, target Target
 		return target.Info.ID, nil
 	case source.Mode.IsDir():
 		var info namespace.Info
-		err := r.tree.ChangeWithin(ctx, target.ancestry, func(ctx context.Context) (err error) {
-			info, err = r.tree.Create(ctx, target.Parent, target.Name, source.describeCopy())
+		err := r.tree.ChangeWithin(ctx, target.ancestry, func(conditional *client.Volume) (err error) {
+			info, err = conditional.Create(ctx, target.Parent, target.Name, source.describeCopy())
 			return err
 		})
 		return info.ID, err
@@ -172,16 +171,16 @@ func (r *restorer) restoreInode(ctx context.Context, source *Node, target Target
 		if copied.nameCount++; target.Info.ID == copied.id {
 			return copied.id, nil
 		}
-		return copied.id, r.linkCopy(ctx, copied.id, target)
+		return copied.id, linkCopy(ctx, r.tree, copied.id, target)
 	}
 	copied, err := r.restoreFile(ctx, source, target)
 	copied.nameCount, r.copies[source.ID] = 1, &copied
 	return copied.id, err
 }
 
-func (r *restorer) linkCopy(ctx context.Context, id format.FileID, target Target) error {
-	return r.tree.ChangeWithin(ctx, target.ancestry, func(ctx context.Context) error {
-		_, err := r.tree.Link(ctx, id, target.Parent, target.Name, target.Exists)
+func linkCopy(ctx context.Context, tree *client.Volume, id format.FileID, target Target) error {
+	return tree.ChangeWithin(ctx, target.ancestry, func(conditional *client.Volume) error {
+		_, err := conditional.Link(ctx, id, target.Parent, target.Name, target.Exists)
 		return err
 	})
 }
@@ -224,22 +223,23 @@ func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (i
 		return id, err
 	}
 	defer handle.Close()
-	if ctx, err = r.tree.WithRecoveryCheck(ctx); err != nil {
+	tree, err := r.tree.ForbidRecovery(ctx)
+	if err != nil {
 		return id, err
 	}
 	if !isSmall {
-		if err := r.copyContents(ctx, source, info.ID); err != nil {
+		if err := copyContents(ctx, tree, source, info.ID); err != nil {
 			return id, err
 		}
 	}
-	if err = r.restoreAttributes(ctx, source, info); err == nil {
-		err = r.linkCopy(ctx, info.ID, target)
+	if err = restoreAttributes(ctx, tree, source, info); err == nil {
+		err = linkCopy(ctx, tree, info.ID, target)
 	}
 	return info.ID, err
 }
 
 // copyContents writes the blocks before the edge block in parallel, as interior writes, and then the edge block.
-func (r *restorer) copyContents(ctx context.Context, source *Node, id format.FileID) error {
+func copyContents(ctx context.Context, tree *client.Volume, source *Node, id format.FileID) error {
 	pin, err := source.tree.OpenVersion(ctx, source.ID)
 	if err != nil {
 		return err
@@ -248,7 +248,7 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 	end := content.GetPaddedSize(source.Size) - format.BlockSize
 	writers, writersContext := errgroup.WithContext(ctx)
 	writers.SetLimit(content.TransferConcurrency)
-	err = r.tree.Truncate(ctx, id, end)
+	err = tree.Truncate(ctx, id, end)
 	for offset, dataEnd := int64(0), int64(0); offset < end && err == nil && writersContext.Err() == nil; {
 		if offset == dataEnd {
 			offset, dataEnd, err = content.FindData(ctx, pin, offset)
@@ -260,7 +260,7 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 			if _, err := pin.ReadAt(writersContext, chunk, start); err != nil {
 				return err
 			}
-			return r.tree.WriteAt(writersContext, id, chunk, start)
+			return tree.WriteAt(writersContext, id, chunk, start)
 		})
 		offset += size
 	}
@@ -271,27 +271,27 @@ func (r *restorer) copyContents(ctx context.Context, source *Node, id format.Fil
 	if _, err := pin.ReadAt(ctx, edgeBlock, end); err != nil {
 		return err
 	}
-	return r.tree.Commit(ctx, id, content.NewFinalWrite(edgeBlock[:source.Size-end], end))
+	return tree.Commit(ctx, id, content.NewFinalWrite(edgeBlock[:source.Size-end], end))
 }
 
 // restoreAttributesAt is restoreAttributes for the inode at target, as long as it is there.
 func (r *restorer) restoreAttributesAt(ctx context.Context, source *Node, target Target, inode namespace.Info) error {
-	return r.tree.ChangeWithin(ctx, target.listEntries(inode.ID), func(ctx context.Context) error { return r.restoreAttributes(ctx, source, inode) })
+	return r.tree.ChangeWithin(ctx, target.listEntries(inode.ID), func(conditional *client.Volume) error { return restoreAttributes(ctx, conditional, source, inode) })
 }
 
-func (r *restorer) restoreAttributes(ctx context.Context, source *Node, target namespace.Info) error {
-	if source.sharesHistory(&Node{VolumeSource{r.tree}, target}) && source.ChangeIndex == target.ChangeIndex && source.ModifyTime.Equal(target.ModifyTime) {
+func restoreAttributes(ctx context.Context, tree *client.Volume, source *Node, target namespace.Info) error {
+	if source.sharesHistory(&Node{VolumeSource{tree}, target}) && source.ChangeIndex == target.ChangeIndex && source.ModifyTime.Equal(target.ModifyTime) {
 		return nil
 	}
 	expected, err := source.tree.GetExtendedAttributes(ctx, source.ID)
 	if err != nil {
 		return err
 	}
-	actual, err := r.tree.GetExtendedAttributes(ctx, target.ID)
+	actual, err := tree.GetExtendedAttributes(ctx, target.ID)
 	maps.DeleteFunc(expected, namespace.IsWebDAVLock)
 	maps.DeleteFunc(actual, namespace.IsWebDAVLock)
 	if err == nil && !maps.EqualFunc(actual, expected, bytes.Equal) {
-		err = r.tree.UpdateExtendedAttributes(ctx, target.ID, func(attributes map[string][]byte) error {
+		err = tree.UpdateExtendedAttributes(ctx, target.ID, func(attributes map[string][]byte) error {
 			maps.DeleteFunc(attributes, func(name string, value []byte) bool { return !namespace.IsWebDAVLock(name, value) })
 			maps.Copy(attributes, expected)
 			return nil
@@ -301,6 +301,6 @@ func (r *restorer) restoreAttributes(ctx context.Context, source *Node, target n
 		return err
 	}
 	change := namespace.AttributeChange{Mode: &source.Mode, UID: &source.UID, GID: &source.GID, AccessTime: &source.AccessTime, ModifyTime: &source.ModifyTime}
-	_, err = r.tree.SetAttributes(ctx, target.ID, change)
+	_, err = tree.SetAttributes(ctx, target.ID, change)
 	return err
 }

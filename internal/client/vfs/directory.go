@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -138,7 +139,7 @@ func (v *Volume) Remove(ctx context.Context, path string) (err error) {
 }
 
 func (v *Volume) removePath(ctx context.Context, path string) error {
-	ctx, target, err := v.resolveForChange(ctx, path)
+	v, target, err := v.resolveForChange(ctx, path)
 	if err != nil || !target.exists {
 		return cmp.Or(err, error(errcode.NotFound))
 	}
@@ -186,7 +187,7 @@ func (v *Volume) RemoveAllIfSame(ctx context.Context, path string, expected fs.F
 // removeTree fails with Conflict if root is a directory that has been moved, or an entry of ancestry has changed.
 func (v *Volume) removeTree(ctx context.Context, slots *semaphore.Weighted, ancestry namespace.Ancestry, parent format.FileID, root namespace.Entry) error {
 	if !root.Info.Mode.IsDir() {
-		return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(ctx context.Context) error { return v.tree.Unlink(ctx, parent, root.Name) }))
+		return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(conditional *client.Volume) error { return conditional.Unlink(ctx, parent, root.Name) }))
 	}
 	ancestry = ancestry.AppendEntry(parent, root.Name, root.Info.ID)
 	for cursor := []byte(nil); ; {
@@ -198,7 +199,7 @@ func (v *Volume) removeTree(ctx context.Context, slots *semaphore.Weighted, ance
 			return err
 		}
 		if cursor = next; cursor == nil {
-			return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(ctx context.Context) error { return v.tree.RemoveDirectory(ctx, parent, root.Name) }))
+			return ignoreMissing(v.tree.ChangeWithin(ctx, ancestry, func(conditional *client.Volume) error { return conditional.RemoveDirectory(ctx, parent, root.Name) }))
 		}
 	}
 }

@@ -26,20 +26,23 @@ import (
 // the file was opened with, or the one given to [File.WithContext].
 type File struct {
 	ctx context.Context
+	// tree is openedTree, or is derived from it.
+	tree *client.Volume
 	*fileDescription
 }
 
 // fileDescription is the state that the views from WithContext share.
 type fileDescription struct {
-	tree     *client.Volume
-	handle   *namespace.Handle
-	id       format.FileID
-	mode     fs.FileMode
-	path     string
-	flag     int
-	isClosed atomic.Bool
-	endReads content.EndReads
-	history  content.WriteHistory
+	// openedTree is a handle that requires history.
+	openedTree *client.Volume
+	handle     *namespace.Handle
+	id         format.FileID
+	mode       fs.FileMode
+	path       string
+	flag       int
+	isClosed   atomic.Bool
+	endReads   content.EndReads
+	history    content.WriteHistory
 
 	// positionLock guards offset and cursor. It is held across requests, so waiting honors the context.
 	positionLock *semaphore.Weighted
@@ -74,7 +77,7 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 		}
 		history := &content.WriteHistory{}
 		if err == nil && flag&os.O_TRUNC != 0 && !isCreated {
-			err = v.truncateResolved(content.WithWriteHistory(ctx, info.ID, history), path, info, 0)
+			err = v.replaceTree(v.tree.Require(client.Preconditions{History: history})).truncateResolved(ctx, path, info, 0)
 		}
 		if err == nil {
 			opened := v.openInode(ctx, info, path, flag)
@@ -98,15 +101,16 @@ func (v *Volume) OpenByInfo(ctx context.Context, path string, info fs.FileInfo) 
 }
 
 func (v *Volume) openInode(ctx context.Context, info namespace.Info, path string, flag int) *File {
-	return &File{ctx: ctx, fileDescription: &fileDescription{
-		tree:         v.tree,
+	description := &fileDescription{
 		handle:       v.tree.Open(info.ID),
 		id:           info.ID,
 		mode:         info.Mode,
 		path:         path,
 		flag:         flag,
 		positionLock: semaphore.NewWeighted(1),
-	}}
+	}
+	description.openedTree = v.tree.Require(client.Preconditions{History: &description.history})
+	return &File{ctx, description.openedTree, description}
 }
 
 func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info namespace.Info, isCreated bool, err error) {
@@ -135,8 +139,17 @@ func allowsWriting(flag int) bool { return flag&(os.O_WRONLY|os.O_RDWR) != 0 }
 
 // WithContext returns a view of f whose methods use ctx.
 func (f *File) WithContext(ctx context.Context) *File {
-	return &File{ctx: ctx, fileDescription: f.fileDescription}
+	return &File{ctx, f.tree, f.fileDescription}
 }
+
+// RequireName returns a view of f whose mutations fail with content.ErrNameChanged if a conditional removal or rename
+// has taken the file from the path that it was opened with.
+func (f *File) RequireName() *File {
+	return &File{f.ctx, (&Volume{tree: f.tree}).requireName(f.path), f.fileDescription}
+}
+
+// IgnoreName undoes RequireName.
+func (f *File) IgnoreName() *File { return &File{f.ctx, f.openedTree, f.fileDescription} }
 
 // Name returns the path that f was opened with.
 func (f *File) Name() string { return f.path }
@@ -212,7 +225,7 @@ func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 	if f.flag&os.O_APPEND != 0 {
 		return 0, errcode.New(errcode.InvalidArgument, "WriteAt on a file opened with O_APPEND")
 	}
-	if err := f.tree.WriteAt(f.getWriteContext(), f.id, data, offset); err != nil {
+	if err := f.tree.WriteAt(f.ctx, f.id, data, offset); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -230,9 +243,9 @@ func (f *File) Write(data []byte) (_ int, err error) {
 	defer f.unlockPosition()
 	offset := f.offset
 	if f.flag&os.O_APPEND != 0 {
-		offset, err = f.tree.Append(f.getWriteContext(), f.id, data)
+		offset, err = f.tree.Append(f.ctx, f.id, data)
 	} else {
-		err = f.tree.WriteAt(f.getWriteContext(), f.id, data, offset)
+		err = f.tree.WriteAt(f.ctx, f.id, data, offset)
 	}
 	if err != nil {
 		return 0, err
@@ -287,7 +300,7 @@ func (f *File) Append(data []byte) (offset int64, err error) {
 	if err := f.prepareMutation(); err != nil {
 		return 0, err
 	}
-	return f.tree.Append(f.getWriteContext(), f.id, data)
+	return f.tree.Append(f.ctx, f.id, data)
 }
 
 // Truncate sets the length of the file.
@@ -296,7 +309,7 @@ func (f *File) Truncate(size int64) (err error) {
 	if err := f.prepareMutation(); err != nil {
 		return err
 	}
-	return f.tree.Truncate(f.getWriteContext(), f.id, size)
+	return f.tree.Truncate(f.ctx, f.id, size)
 }
 
 // PunchHole replaces length bytes at offset with zeros, and keeps the size of the file.
@@ -305,7 +318,7 @@ func (f *File) PunchHole(offset, length int64) (err error) {
 	if err := f.prepareMutation(); err != nil {
 		return err
 	}
-	return f.tree.ZeroRange(f.getWriteContext(), f.id, offset, length, false)
+	return f.tree.ZeroRange(f.ctx, f.id, offset, length, false)
 }
 
 // Seek implements [io.Seeker].
@@ -350,10 +363,6 @@ func (f *File) Close() (err error) {
 		_, _ = f.tree.ReadAt(ctx, f.id, buffer, offset)
 	})
 	return cmp.Or(f.tree.CheckWriteHistory(f.ctx, f.id, &f.history), f.releaseLocks())
-}
-
-func (f *File) getWriteContext() context.Context {
-	return content.WithWriteHistory(f.ctx, f.id, &f.history)
 }
 
 // readAt reads from one generation, and fails if the file's locks were lost meanwhile.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -19,21 +19,21 @@ type Preconditions map[string]fs.FileInfo
 // RemoveIfUnchanged is like Remove, but fails with [errcode.Conflict] unless expected holds, atomically across clients.
 func (v *Volume) RemoveIfUnchanged(ctx context.Context, path string, expected Preconditions) (err error) {
 	defer wrapPathError(ctx, "remove", path, &err)
-	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.removePath(ctx, path) })
+	return v.changeIf(ctx, expected, func(conditional *Volume) error { return conditional.removePath(ctx, path) })
 }
 
 // RenameIfUnchanged is like Rename, with the preconditions of [Volume.RemoveIfUnchanged].
 func (v *Volume) RenameIfUnchanged(ctx context.Context, oldPath, newPath string, expected Preconditions) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)
-	return v.changeIf(ctx, expected, func(ctx context.Context) error { return v.rename(ctx, oldPath, newPath, 0) })
+	return v.changeIf(ctx, expected, func(conditional *Volume) error { return conditional.rename(ctx, oldPath, newPath, 0) })
 }
 
-// withNameCheck returns the context for a mutation of the file at path. See content.WithNameCheck.
-func (v *Volume) withNameCheck(ctx context.Context, path string) context.Context {
-	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) { return v.resolveID(ctx, path) })
+// requireName returns the handle for a mutation of the file at path, which can fail with content.ErrNameChanged.
+func (v *Volume) requireName(path string) *client.Volume {
+	return v.tree.Require(client.Preconditions{ResolveName: func(ctx context.Context) (format.FileID, error) { return v.resolveID(ctx, path) }})
 }
 
-func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(context.Context) error) error {
+func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(conditional *Volume) error) error {
 	var conditions []namespace.EntryCondition
 	var ancestry namespace.Ancestry
 	for path, info := range expected {
@@ -57,23 +57,30 @@ func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change fu
 		}
 		conditions, ancestry = append(conditions, condition), append(ancestry, target.entries...)
 	}
-	return v.tree.ChangeIf(ctx, conditions, func(ctx context.Context) error {
-		ctx, err := namespace.WithAncestry(ctx, ancestry)
+	return v.tree.ChangeIf(ctx, conditions, func(conditional *client.Volume) error {
+		conditional, err := conditional.RequireAncestry(ancestry)
 		if err != nil {
 			return err
 		}
-		return change(ctx)
+		return change(v.replaceTree(conditional))
 	})
 }
 
 // resolveForChange is resolve for the entry that a removal or rename changes. Under changeIf, it extends the
 // conditions to the path, and fails with Conflict if the path leads elsewhere than it did for them.
-func (v *Volume) resolveForChange(ctx context.Context, path string) (context.Context, location, error) {
+func (v *Volume) resolveForChange(ctx context.Context, path string) (*Volume, location, error) {
 	target, err := v.resolve(ctx, path, keepSymlink)
 	ancestry := target.entries
 	if target.name != "" {
 		ancestry = target.listAncestors()
 	}
-	ctx, conflict := namespace.WithAncestry(ctx, ancestry)
-	return ctx, target, cmp.Or(conflict, err)
+	tree, conflict := v.tree.RequireAncestry(ancestry)
+	return v.replaceTree(tree), target, cmp.Or(conflict, err)
+}
+
+// replaceTree returns v with another handle of its volume.
+func (v *Volume) replaceTree(tree *client.Volume) *Volume {
+	derived := *v
+	derived.tree = tree
+	return &derived
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/sparse"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -60,7 +61,7 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 			_, err = v.put(ctx, putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions}, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
-				err = v.tree.Commit(v.withNameCheck(ctx, path), target.info.ID, replacement)
+				err = v.requireName(path).Commit(ctx, target.info.ID, replacement)
 			}
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
@@ -88,7 +89,7 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 			err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode)
 		}
 		if err == nil {
-			err = v.tree.CommitIfUnchanged(v.withNameCheck(ctx, path), known.info.ID, replacement, known.info.PlaintextGeneration)
+			err = v.requireName(path).CommitIfUnchanged(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
 		}
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)
@@ -170,8 +171,8 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 		inode.Data = first.Data
 	}
 	if isInline && !target.exists && request.replacement == nil && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
-		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(ctx context.Context) error {
-			_, err := v.tree.Create(ctx, target.parent, target.name, inode)
+		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(conditional *client.Volume) error {
+			_, err := conditional.Create(ctx, target.parent, target.name, inode)
 			return err
 		})
 		if !errors.Is(err, errcode.Conflict) && (options.NoReplace || !errors.Is(err, errcode.Exists)) {
@@ -184,9 +185,11 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 		return 0, downgradeUnknownOutcome(err)
 	}
 	defer handle.Close()
-	if ctx, err = v.tree.WithRecoveryCheck(ctx); err != nil {
+	tree, err := v.tree.ForbidRecovery(ctx)
+	if err != nil {
 		return 0, err
 	}
+	v = v.replaceTree(tree)
 	if !isInline {
 		size, err = v.upload(ctx, info.ID, source, first)
 	}

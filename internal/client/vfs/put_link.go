@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -72,14 +73,14 @@ func (v *Volume) fetchInheritedAttributes(ctx context.Context, request putReques
 }
 
 // replaceGeneration runs link on condition that target has the generation of expected, and the attributes of its lookup.
-func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *fileInfo, link func(context.Context) error) error {
+func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *fileInfo, link func(conditional *client.Volume) error) error {
 	condition := namespace.EntryCondition{Parent: target.parent, Name: target.name, Expected: &expected.info, ChangeIndex: target.info.ChangeIndex}
-	return v.tree.ChangeIf(ctx, []namespace.EntryCondition{condition}, func(ctx context.Context) error {
-		ctx, err := namespace.WithAncestry(ctx, target.listAncestors())
+	return v.tree.ChangeIf(ctx, []namespace.EntryCondition{condition}, func(conditional *client.Volume) error {
+		conditional, err := conditional.RequireAncestry(target.listAncestors())
 		if err != nil {
 			return err
 		}
-		return link(ctx)
+		return link(conditional)
 	})
 }
 
@@ -117,8 +118,8 @@ func (v *Volume) linkUpload(ctx context.Context, request putRequest, target loca
 			ancestry = slices.Clone(target.entries)
 			ancestry[len(ancestry)-1].ChangeIndex = target.info.ChangeIndex
 		}
-		link := func(ctx context.Context) error {
-			_, err := v.tree.Link(ctx, id, target.parent, target.name, !request.NoReplace)
+		link := func(conditional *client.Volume) error {
+			_, err := conditional.Link(ctx, id, target.parent, target.name, !request.NoReplace)
 			return err
 		}
 		if expected == nil {

@@ -88,7 +88,7 @@ func (v *Volume) truncateResolved(ctx context.Context, path string, info namespa
 	if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
 		return err
 	}
-	return v.tree.Truncate(v.withNameCheck(ctx, path), info.ID, size)
+	return v.requireName(path).Truncate(ctx, info.ID, size)
 }
 
 // Defragment merges the extents that small writes and appends have left in the file at path, and returns how many it
@@ -115,11 +115,11 @@ func (v *Volume) RenameNoReplace(ctx context.Context, oldPath, newPath string) (
 }
 
 func (v *Volume) rename(ctx context.Context, oldPath, newPath string, flags namespace.RenameFlags) error {
-	ctx, source, err := v.resolveForChange(ctx, oldPath)
+	v, source, err := v.resolveForChange(ctx, oldPath)
 	if err != nil || !source.exists {
 		return cmp.Or(err, error(errcode.NotFound))
 	}
-	ctx, target, err := v.resolveForChange(ctx, newPath)
+	v, target, err := v.resolveForChange(ctx, newPath)
 	if err != nil {
 		return err
 	}

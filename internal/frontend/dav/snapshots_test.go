@@ -2,12 +2,29 @@ package dav
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
+
+// openClientVolume opens the volume of startServer through a new client.
+func openClientVolume(t *testing.T) *client.Volume {
+	file, err := config.Load("")
+	require.NoError(t, err)
+	clientConfig, err := file.ClientConfig()
+	require.NoError(t, err)
+	connection, err := client.Dial(t.Context(), clientConfig)
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	volume, err := connection.OpenVolume(t.Context(), strings.ToLower(t.Name()))
+	require.NoError(t, err)
+	return volume
+}
 
 func TestSnapshotsDirectory(t *testing.T) {
 	t.Parallel()
@@ -45,7 +62,7 @@ func TestSnapshotsDirectory(t *testing.T) {
 
 	// Servers cannot keep a modified client from storing the name.
 	require.NoError(t, s.volume.Mkdir(t.Context(), "/forged", 0o755))
-	require.NoError(t, s.volume.Rename(namespace.AllowReservedName(t.Context()), "/forged", "/.snapshots"))
+	require.NoError(t, openClientVolume(t).AllowReservedName().Rename(t.Context(), format.RootID, "forged", format.RootID, ".snapshots", 0))
 	require.NoError(t, s.volume.Mkdir(t.Context(), "/.snapshots/tuesday", 0o755))
 	s.requireStatus(http.StatusNotFound, "PROPFIND", "/.snapshots/tuesday", "", "Depth", "0")
 	body, _ = s.requireStatus(http.StatusOK, "GET", past, "")

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -111,7 +112,7 @@ func loadExtents(b *testing.B, connection *client.Client, file format.FileID) {
 				FirstBlock: index * stride, BlockCount: 1, WriteId: writeID[:], KeyEpoch: volume.KeyEpoch, PlacementEpoch: cluster.Placement.Epoch,
 			})
 		}
-		_, err := connection.RunOperation(b.Context(), shard, func(ctx context.Context, operation *wire.OperationID) error {
+		_, err := connection.RunOperation(b.Context(), shard, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
 			request.Operation = operation
 			_, err := metaclient.Call(ctx, connection.Meta(), shard, wire.Commit, request)
 			return err
