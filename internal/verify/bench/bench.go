@@ -1,7 +1,8 @@
 // Package bench generates load on a cluster, measures it and verifies every answer.
 //
 // A run has five phases: connect and prefill, warm up, measure, verify through a fresh client, and
-// delete. It works in a directory with a random name, so several processes can share a cluster.
+// delete. It works in a directory with a random name, so several processes can share a cluster. Each
+// client calls the public SDK, and opens the files that it writes before the warm-up (sdk_volume.go).
 //
 // Written bytes are a function of a random seed and an offset (pattern.go), so the verifier stores
 // seeds instead of data. It accepts whatever a linearizable file could return: concurrent operations
@@ -14,17 +15,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -47,18 +44,19 @@ const (
 	chunkSize      = 1 << 20
 )
 
-// Volume is the part of *client.Volume that the workloads use, and the counters of its client and cluster.
+// Volume is one client's access to the files of a run, and the counters of that client and its cluster.
 type Volume interface {
-	Create(ctx context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error)
-	Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error)
-	ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) ([]namespace.Entry, []byte, error)
-	Unlink(ctx context.Context, parent format.FileID, name string) error
-	RemoveDirectory(ctx context.Context, parent format.FileID, name string) error
-	StatContent(ctx context.Context, file format.FileID) (content.Info, error)
-	ReadAt(ctx context.Context, file format.FileID, buffer []byte, offset int64) (int, error)
-	WriteAt(ctx context.Context, file format.FileID, data []byte, offset int64) error
-	Append(ctx context.Context, file format.FileID, data []byte) (int64, error)
-	Truncate(ctx context.Context, file format.FileID, length int64) error
+	Mkdir(ctx context.Context, path string) error
+	WriteFile(ctx context.Context, path string, data []byte) error
+	RemoveAll(ctx context.Context, path string) error
+	GetSize(ctx context.Context, path string) (int64, error)
+	// ReadAt returns no error at the end of the file.
+	ReadAt(ctx context.Context, path string, buffer []byte, offset int64) (int, error)
+	// OpenForWriting creates a missing file. The file stays open for the next three methods until the client closes.
+	OpenForWriting(ctx context.Context, path string) error
+	WriteAt(ctx context.Context, path string, data []byte, offset int64) error
+	Append(ctx context.Context, path string, data []byte) (int64, error)
+	Truncate(ctx context.Context, path string, length int64) error
 
 	GetTraffic() rpc.Traffic
 	GetCluster(ctx context.Context) (*wire.ClusterInfo, error)
@@ -129,7 +127,7 @@ type run struct {
 	Config
 	workload  *workload
 	recorder  *recorder
-	directory format.FileID
+	directory string
 	workers   []*worker
 	files     []*largeFile
 	logs      []*sharedLog
@@ -162,9 +160,9 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 	if err := r.checkDescriptorLimit(cluster); err != nil {
 		return nil, err
 	}
-	name := "bench-" + rand.Text()
-	if r.directory, err = createDirectory(ctx, control, format.RootID, name); err != nil {
-		return nil, fmt.Errorf("create directory /%s: %w", name, err)
+	r.directory = "/bench-" + rand.Text()
+	if err := control.Mkdir(ctx, r.directory); err != nil {
+		return nil, fmt.Errorf("create directory %s: %w", r.directory, err)
 	}
 	defer func() {
 		if err != nil {
@@ -172,11 +170,11 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 			ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 			defer cancel()
 		} else if r.KeepFiles {
-			r.recorder.logf("the files are in /%s", name)
+			r.recorder.logf("the files are in %s", r.directory)
 			return
 		}
-		if removeErr := removeTree(ctx, control, format.RootID, name, r.directory); removeErr != nil {
-			err = errors.Join(err, fmt.Errorf("delete directory /%s: %w", name, removeErr))
+		if removeErr := control.RemoveAll(ctx, r.directory); removeErr != nil {
+			err = errors.Join(err, fmt.Errorf("delete directory %s: %w", r.directory, removeErr))
 		}
 	}()
 
@@ -202,6 +200,10 @@ func (r *run) generateLoad(ctx context.Context, control Volume) error {
 	r.recorder.logf("creating files")
 	if err := r.workload.prepare(ctx, r); err != nil {
 		return fmt.Errorf("create files: %w", err)
+	}
+	err = runParallel(ctx, r.ClientCount, func(ctx context.Context, index int) error { return r.workers[index].openFiles(ctx) })
+	if err != nil {
+		return fmt.Errorf("open files: %w", err)
 	}
 
 	checkpointContext, stopCheckpoints := context.WithCancel(ctx)
@@ -303,37 +305,4 @@ func runParallel(ctx context.Context, count int, function func(ctx context.Conte
 		return err
 	}
 	return ctx.Err()
-}
-
-func createDirectory(ctx context.Context, volume Volume, parent format.FileID, name string) (format.FileID, error) {
-	info, err := volume.Create(ctx, parent, name, namespace.NewInode{Mode: fs.ModeDir | 0o755})
-	return info.ID, err
-}
-
-func createFile(ctx context.Context, volume Volume, parent format.FileID, name string, data []byte) (format.FileID, error) {
-	info, err := volume.Create(ctx, parent, name, namespace.NewInode{Mode: 0o644, Data: data})
-	return info.ID, err
-}
-
-// removeTree deletes the directory id, which is name in parent, with its contents.
-func removeTree(ctx context.Context, volume Volume, parent format.FileID, name string, id format.FileID) error {
-	for cursor := []byte(nil); ; {
-		entries, next, err := volume.ReadDirectory(ctx, id, cursor)
-		if err != nil {
-			return err
-		}
-		err = runParallel(ctx, len(entries), func(ctx context.Context, index int) error {
-			entry := entries[index]
-			if entry.Info.Mode.IsDir() {
-				return removeTree(ctx, volume, id, entry.Name, entry.Info.ID)
-			}
-			return volume.Unlink(ctx, id, entry.Name)
-		})
-		if err != nil {
-			return err
-		}
-		if cursor = next; len(cursor) == 0 {
-			return volume.RemoveDirectory(ctx, parent, name)
-		}
-	}
 }

@@ -50,7 +50,7 @@ func TestWorkloadsAcceptCorrectVolume(t *testing.T) {
 			require.Positive(t, result.Operations)
 			require.Positive(t, result.VerifiedBytes)
 			require.Empty(t, volume.files)
-			require.Empty(t, volume.directories[format.RootID])
+			require.Empty(t, volume.directories)
 		})
 	}
 }
@@ -86,7 +86,7 @@ func TestOpenLoopCountsWaitingAndBacklog(t *testing.T) {
 }
 
 func TestOpenLoopDoesNotCountPauseAfterErrorAsLatency(t *testing.T) {
-	refuseWrite := func(*memoryVolume, format.FileID, []byte, int64) error { return errcode.NoSpace }
+	refuseWrite := func(*memoryVolume, string, []byte, int64) error { return errcode.NoSpace }
 	config := newTestConfig("small-write", &faultyVolume{memoryVolume: newMemoryVolume(1), period: 2, writeAt: refuseWrite})
 	config.ClientCount, config.Rate = 1, 100
 	result, _ := runInBubble(t, config)
@@ -101,36 +101,36 @@ type faultyVolume struct {
 	period    int64
 	callCount atomic.Int64
 
-	readAt   func(v *memoryVolume, file format.FileID, buffer []byte, offset int64) (int, error)
-	writeAt  func(v *memoryVolume, file format.FileID, data []byte, offset int64) error
-	append   func(v *memoryVolume, file format.FileID, data []byte) (int64, error)
-	truncate func(v *memoryVolume, file format.FileID, length int64) error
+	readAt   func(v *memoryVolume, file string, buffer []byte, offset int64) (int, error)
+	writeAt  func(v *memoryVolume, file string, data []byte, offset int64) error
+	append   func(v *memoryVolume, file string, data []byte) (int64, error)
+	truncate func(v *memoryVolume, file string, length int64) error
 }
 
 func (v *faultyVolume) isFaultDue() bool { return v.callCount.Add(1)%v.period == 0 }
 
-func (v *faultyVolume) ReadAt(ctx context.Context, file format.FileID, buffer []byte, offset int64) (int, error) {
+func (v *faultyVolume) ReadAt(ctx context.Context, file string, buffer []byte, offset int64) (int, error) {
 	if v.readAt != nil && v.isFaultDue() {
 		return v.readAt(v.memoryVolume, file, buffer, offset)
 	}
 	return v.memoryVolume.ReadAt(ctx, file, buffer, offset)
 }
 
-func (v *faultyVolume) WriteAt(ctx context.Context, file format.FileID, data []byte, offset int64) error {
+func (v *faultyVolume) WriteAt(ctx context.Context, file string, data []byte, offset int64) error {
 	if v.writeAt != nil && len(data) <= format.BlockSize && v.isFaultDue() {
 		return v.writeAt(v.memoryVolume, file, data, offset)
 	}
 	return v.memoryVolume.WriteAt(ctx, file, data, offset)
 }
 
-func (v *faultyVolume) Append(ctx context.Context, file format.FileID, data []byte) (int64, error) {
+func (v *faultyVolume) Append(ctx context.Context, file string, data []byte) (int64, error) {
 	if v.append != nil && v.isFaultDue() {
 		return v.append(v.memoryVolume, file, data)
 	}
 	return v.memoryVolume.Append(ctx, file, data)
 }
 
-func (v *faultyVolume) Truncate(ctx context.Context, file format.FileID, length int64) error {
+func (v *faultyVolume) Truncate(ctx context.Context, file string, length int64) error {
 	if v.truncate != nil && v.isFaultDue() {
 		return v.truncate(v.memoryVolume, file, length)
 	}
@@ -143,7 +143,7 @@ func TestVerifierDetectsFaults(t *testing.T) {
 		data[len(data)/2] ^= 0x10
 		return data
 	}
-	dropTruncate := func(v *memoryVolume, _ format.FileID, _ int64) error {
+	dropTruncate := func(v *memoryVolume, _ string, _ int64) error {
 		v.enter()()
 		return nil
 	}
@@ -151,34 +151,34 @@ func TestVerifierDetectsFaults(t *testing.T) {
 		name, workload string
 		volume         *faultyVolume
 	}{
-		{"corrupt read", "random-read", &faultyVolume{period: 5000, readAt: func(v *memoryVolume, file format.FileID, buffer []byte, offset int64) (int, error) {
+		{"corrupt read", "random-read", &faultyVolume{period: 5000, readAt: func(v *memoryVolume, file string, buffer []byte, offset int64) (int, error) {
 			defer flipBit(buffer)
 			return v.ReadAt(ctx, file, buffer, offset)
 		}}},
-		{"short read", "small-files", &faultyVolume{period: 5000, readAt: func(v *memoryVolume, file format.FileID, buffer []byte, offset int64) (int, error) {
+		{"short read", "small-files", &faultyVolume{period: 5000, readAt: func(v *memoryVolume, file string, buffer []byte, offset int64) (int, error) {
 			byteCount, err := v.ReadAt(ctx, file, buffer, offset)
 			return byteCount - 1, err
 		}}},
-		{"missing data", "small-write", &faultyVolume{period: 20, readAt: func(*memoryVolume, format.FileID, []byte, int64) (int, error) {
+		{"missing data", "small-write", &faultyVolume{period: 20, readAt: func(*memoryVolume, string, []byte, int64) (int, error) {
 			return 0, errcode.DataMissing
 		}}},
-		{"lost write", "small-write", &faultyVolume{period: 200, writeAt: func(*memoryVolume, format.FileID, []byte, int64) error { return nil }}},
-		{"lost append", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file format.FileID, _ []byte) (int64, error) {
+		{"lost write", "small-write", &faultyVolume{period: 200, writeAt: func(*memoryVolume, string, []byte, int64) error { return nil }}},
+		{"lost append", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file string, _ []byte) (int64, error) {
 			return v.Append(ctx, file, nil)
 		}}},
-		{"repeated append", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file format.FileID, data []byte) (int64, error) {
+		{"repeated append", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file string, data []byte) (int64, error) {
 			return v.Append(ctx, file, bytes.Repeat(data, 2))
 		}}},
-		{"corrupt append", "shared-log", &faultyVolume{period: 2000, append: func(v *memoryVolume, file format.FileID, data []byte) (int64, error) {
+		{"corrupt append", "shared-log", &faultyVolume{period: 2000, append: func(v *memoryVolume, file string, data []byte) (int64, error) {
 			return v.Append(ctx, file, flipBit(slices.Clone(data)))
 		}}},
-		{"wrong append offset", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file format.FileID, data []byte) (int64, error) {
+		{"wrong append offset", "shared-log", &faultyVolume{period: 5000, append: func(v *memoryVolume, file string, data []byte) (int64, error) {
 			offset, err := v.Append(ctx, file, data)
 			return offset + 1, err
 		}}},
 		{"lost log truncate", "mixed", &faultyVolume{period: 30, truncate: dropTruncate}},
 		{"lost file truncate", "truncate", &faultyVolume{period: 1, truncate: dropTruncate}},
-		{"extension is not zero", "mixed", &faultyVolume{period: 10, truncate: func(v *memoryVolume, file format.FileID, length int64) error {
+		{"extension is not zero", "mixed", &faultyVolume{period: 10, truncate: func(v *memoryVolume, file string, length int64) error {
 			defer v.enter()()
 			oldSize := int64(len(v.files[file]))
 			if v.resize(file, length); length > oldSize {
@@ -201,19 +201,19 @@ func TestVerifierDetectsFaults(t *testing.T) {
 func newUnreliableVolume(ctx context.Context, seed uint64, period int64) *faultyVolume {
 	return &faultyVolume{
 		memoryVolume: newMemoryVolume(seed), period: period,
-		writeAt: func(v *memoryVolume, file format.FileID, data []byte, offset int64) error {
+		writeAt: func(v *memoryVolume, file string, data []byte, offset int64) error {
 			if v.chooseBelow(2) == 0 {
 				_ = v.WriteAt(ctx, file, data, offset)
 			}
 			return errcode.OutcomeUnknown
 		},
-		append: func(v *memoryVolume, file format.FileID, data []byte) (int64, error) {
+		append: func(v *memoryVolume, file string, data []byte) (int64, error) {
 			if v.chooseBelow(2) == 0 {
 				_, _ = v.Append(ctx, file, data)
 			}
 			return 0, errcode.OutcomeUnknown
 		},
-		truncate: func(v *memoryVolume, file format.FileID, length int64) error {
+		truncate: func(v *memoryVolume, file string, length int64) error {
 			if v.chooseBelow(2) == 0 {
 				_ = v.Truncate(ctx, file, length)
 			}
@@ -236,7 +236,7 @@ func TestUnknownOutcomesAreErrors(t *testing.T) {
 
 // runLogRace races appends and truncates on one log while checkpoints run.
 func runLogRace(t *testing.T, volume Volume, random func(limit int64) int64) *sharedLog {
-	log := newSharedLog(format.NewFileID())
+	log := newSharedLog("/log")
 	var group sync.WaitGroup
 	for range 6 {
 		group.Go(func() {
@@ -274,7 +274,7 @@ func TestLogCheckpointDropsHistoryButKeepsChecksum(t *testing.T) {
 		log.keptCount = 0
 		require.NoError(t, log.checkpoint(t.Context(), volume, 1))
 		require.Less(t, len(log.finished), 6*700/2)
-		volume.files[log.id][10] ^= 1
+		volume.files[log.path][10] ^= 1
 		_, err := log.verify(t.Context(), volume)
 		require.ErrorContains(t, err, "changed after they were verified")
 	})
@@ -335,7 +335,7 @@ func TestLargeFileWithConcurrentWriters(t *testing.T) {
 func TestLargeFileModelDoesNotGrowWithWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		volume, file := newMemoryVolume(1), newLargeFile(1, 2*format.BlockSize)
-		require.NoError(t, file.create(t.Context(), volume, format.RootID, "file"))
+		require.NoError(t, file.create(t.Context(), volume, "/file"))
 		for index := range 5000 {
 			buffer := make([]byte, 1+volume.chooseBelow(format.BlockSize))
 			require.NoError(t, file.write(t.Context(), volume, pattern(index+2), buffer, volume.chooseBelow(format.BlockSize)))
@@ -358,7 +358,7 @@ func TestPatternHasRandomAccess(t *testing.T) {
 
 // prepareRun returns a run of "small-write" whose files exist.
 func prepareRun(t *testing.T, configure func(*Config)) *run {
-	r := &run{Config: newTestConfig("small-write", newMemoryVolume(1)), directory: format.RootID}
+	r := &run{Config: newTestConfig("small-write", newMemoryVolume(1)), directory: "/bench"}
 	r.ClientCount = 25
 	configure(&r.Config)
 	synctest.Test(t, func(t *testing.T) {

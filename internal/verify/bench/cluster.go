@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -20,37 +19,13 @@ const (
 	statsTimeout        = time.Second
 )
 
-// clusterVolume is the Volume of a real client.
-type clusterVolume struct {
-	*client.Volume
-	connection *client.Client
-}
+func (v *sdkVolume) GetTraffic() rpc.Traffic { return v.connection.Pool().GetTraffic() }
 
-// NewConnector returns a Config.Connect that opens the named volume.
-func NewConnector(config client.Config, volumeName string) func(context.Context, int64) (Volume, func(), error) {
-	return func(ctx context.Context, cacheBytes int64) (Volume, func(), error) {
-		own := config
-		own.CacheBytes = cacheBytes
-		connection, err := client.Dial(ctx, own)
-		if err != nil {
-			return nil, nil, err
-		}
-		volume, err := connection.OpenVolume(ctx, volumeName)
-		if err != nil {
-			connection.Close()
-			return nil, nil, err
-		}
-		return clusterVolume{volume, connection}, func() { connection.Close() }, nil
-	}
-}
-
-func (v clusterVolume) GetTraffic() rpc.Traffic { return v.connection.Pool().GetTraffic() }
-
-func (v clusterVolume) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+func (v *sdkVolume) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	return v.connection.Meta().GetCluster(ctx)
 }
 
-func (v clusterVolume) ReadServerLoad(ctx context.Context) (map[string]MethodLoad, error) {
+func (v *sdkVolume) ReadServerLoad(ctx context.Context) (map[string]MethodLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
 	defer cancel()
 	cluster, err := v.GetCluster(ctx)

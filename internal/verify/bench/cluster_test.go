@@ -21,7 +21,7 @@ func TestRunIsRefusedWithoutEnoughDescriptors(t *testing.T) {
 	_, err := Run(t.Context(), config)
 	require.ErrorIs(t, err, errcode.TooLarge)
 	require.ErrorContains(t, err, "200 clients need 1841 file descriptors")
-	require.Empty(t, volume.directories[format.RootID])
+	require.Empty(t, volume.directories)
 }
 
 func TestTrafficIsReportedPerOperation(t *testing.T) {

@@ -35,7 +35,7 @@ type activeRead struct {
 // write removes those acknowledged before it started, so memory depends on the file's size and not
 // on the number of writes.
 type largeFile struct {
-	id          format.FileID
+	path        string
 	prefill     pattern
 	prefillSize int64
 
@@ -52,14 +52,15 @@ func newLargeFile(prefill pattern, size int64) *largeFile {
 }
 
 // create makes the file on the cluster and prefills it.
-func (f *largeFile) create(ctx context.Context, volume Volume, directory format.FileID, name string) (err error) {
-	if f.id, err = createFile(ctx, volume, directory, name, nil); err != nil {
+func (f *largeFile) create(ctx context.Context, volume Volume, path string) error {
+	f.path = path
+	if err := volume.OpenForWriting(ctx, path); err != nil {
 		return err
 	}
 	buffer := make([]byte, min(4*chunkSize, f.prefillSize))
 	for offset := int64(0); offset < f.prefillSize; offset += int64(len(buffer)) {
 		data := f.prefill.fill(buffer[:min(int64(len(buffer)), f.prefillSize-offset)], offset)
-		if err := volume.WriteAt(ctx, f.id, data, offset); err != nil {
+		if err := volume.WriteAt(ctx, f.path, data, offset); err != nil {
 			return err
 		}
 	}
@@ -69,7 +70,7 @@ func (f *largeFile) create(ctx context.Context, volume Volume, directory format.
 // write fills buffer from p and writes it at offset.
 func (f *largeFile) write(ctx context.Context, volume Volume, p pattern, buffer []byte, offset int64) error {
 	write := f.beginWrite(offset, offset+int64(len(buffer)), p)
-	err := volume.WriteAt(ctx, f.id, p.fill(buffer, offset), offset)
+	err := volume.WriteAt(ctx, f.path, p.fill(buffer, offset), offset)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.endWrite(write, max(f.size, write.end), err)
@@ -79,7 +80,7 @@ func (f *largeFile) write(ctx context.Context, volume Volume, p pattern, buffer 
 // truncate sets the size to length. The file holds only zeros from dataEnd on.
 func (f *largeFile) truncate(ctx context.Context, volume Volume, length, dataEnd int64) error {
 	write := f.beginWrite(length, max(length, dataEnd), zeros)
-	err := volume.Truncate(ctx, f.id, length)
+	err := volume.Truncate(ctx, f.path, length)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.endWrite(write, length, err)
@@ -89,32 +90,32 @@ func (f *largeFile) truncate(ctx context.Context, volume Volume, length, dataEnd
 // read fills buffer from offset and verifies it. The range must lie within the file.
 func (f *largeFile) read(ctx context.Context, volume Volume, buffer []byte, offset int64) error {
 	read := f.beginRead(offset, offset+int64(len(buffer)))
-	byteCount, err := volume.ReadAt(ctx, f.id, buffer, offset)
+	byteCount, err := volume.ReadAt(ctx, f.path, buffer, offset)
 	f.endRead(read)
 	if err != nil {
 		return err
 	}
 	if byteCount != len(buffer) {
-		return newWrongAnswer("file %v: read at offset %d returned %d bytes, expected %d", f.id, offset, byteCount, len(buffer))
+		return newWrongAnswer("file %v: read at offset %d returned %d bytes, expected %d", f.path, offset, byteCount, len(buffer))
 	}
 	if wrongOffset, found := findMismatch(buffer, offset, read.versions); found {
-		return newWrongAnswer("file %v: the bytes from offset %d match no write that can be current", f.id, wrongOffset)
+		return newWrongAnswer("file %v: the bytes from offset %d match no write that can be current", f.path, wrongOffset)
 	}
 	return nil
 }
 
 // verify checks the size and every byte. No operation may be in flight.
 func (f *largeFile) verify(ctx context.Context, volume Volume) (byteCount int64, err error) {
-	info, err := volume.StatContent(ctx, f.id)
+	size, err := volume.GetSize(ctx, f.path)
 	if err != nil {
 		return 0, err
 	}
-	if info.Size != f.size && !slices.Contains(f.unknownSizes, info.Size) {
-		return 0, newWrongAnswer("file %v: size is %d, expected %d", f.id, info.Size, f.size)
+	if size != f.size && !slices.Contains(f.unknownSizes, size) {
+		return 0, newWrongAnswer("file %v: size is %d, expected %d", f.path, size, f.size)
 	}
-	buffer := make([]byte, min(chunkSize, info.Size))
-	for byteCount < info.Size {
-		chunk := buffer[:min(chunkSize, info.Size-byteCount)]
+	buffer := make([]byte, min(chunkSize, size))
+	for byteCount < size {
+		chunk := buffer[:min(chunkSize, size-byteCount)]
 		if err := f.read(ctx, volume, chunk, byteCount); err != nil {
 			return byteCount, err
 		}

@@ -2,14 +2,13 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -22,16 +21,16 @@ type memoryVolume struct {
 
 	mutex       sync.Mutex
 	random      *rand.Rand
-	files       map[format.FileID][]byte
-	directories map[format.FileID]map[string]namespace.Info
+	files       map[string][]byte
+	directories map[string]bool
 }
 
 func newMemoryVolume(seed uint64) *memoryVolume {
 	return &memoryVolume{
 		maxDelay:    2 * time.Millisecond,
 		random:      rand.New(rand.NewPCG(seed, 0)),
-		files:       map[format.FileID][]byte{},
-		directories: map[format.FileID]map[string]namespace.Info{format.RootID: {}},
+		files:       map[string][]byte{},
+		directories: map[string]bool{},
 	}
 }
 
@@ -51,79 +50,61 @@ func (v *memoryVolume) enter() (leave func()) {
 	}
 }
 
-func (v *memoryVolume) resize(file format.FileID, size int64) {
+func (v *memoryVolume) resize(file string, size int64) {
 	data := v.files[file]
 	v.files[file] = append(data[:min(size, int64(len(data)))], make([]byte, max(0, size-int64(len(data))))...)
 }
 
-func (v *memoryVolume) Create(_ context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error) {
+func (v *memoryVolume) Mkdir(_ context.Context, path string) error {
 	defer v.enter()()
-	info := namespace.Info{ID: format.NewFileID(), Mode: inode.Mode}
-	if inode.Mode.IsDir() {
-		v.directories[info.ID] = map[string]namespace.Info{}
-	} else {
-		v.files[info.ID] = append([]byte(nil), inode.Data...)
-	}
-	v.directories[parent][name] = info
-	return info, nil
-}
-
-func (v *memoryVolume) Lookup(_ context.Context, parent format.FileID, name string) (namespace.Info, error) {
-	defer v.enter()()
-	if info, ok := v.directories[parent][name]; ok {
-		return info, nil
-	}
-	return namespace.Info{}, errcode.NotFound
-}
-
-func (v *memoryVolume) ReadDirectory(_ context.Context, id format.FileID, _ []byte) (entries []namespace.Entry, next []byte, err error) {
-	defer v.enter()()
-	for name, info := range v.directories[id] {
-		entries = append(entries, namespace.Entry{Name: name, Info: info})
-	}
-	return entries, nil, nil
-}
-
-func (v *memoryVolume) Unlink(_ context.Context, parent format.FileID, name string) error {
-	defer v.enter()()
-	delete(v.files, v.directories[parent][name].ID)
-	delete(v.directories[parent], name)
+	v.directories[path] = true
 	return nil
 }
 
-func (v *memoryVolume) RemoveDirectory(_ context.Context, parent format.FileID, name string) error {
+func (v *memoryVolume) WriteFile(_ context.Context, path string, data []byte) error {
 	defer v.enter()()
-	if len(v.directories[v.directories[parent][name].ID]) > 0 {
-		return errcode.NotEmpty
-	}
-	delete(v.directories[parent], name)
+	v.files[path] = slices.Clone(data)
 	return nil
 }
 
-func (v *memoryVolume) StatContent(_ context.Context, file format.FileID) (content.Info, error) {
-	defer v.enter()()
-	return content.Info{Size: int64(len(v.files[file]))}, nil
+func (v *memoryVolume) OpenForWriting(_ context.Context, path string) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.resize(path, int64(len(v.files[path])))
+	return nil
 }
 
-func (v *memoryVolume) ReadAt(_ context.Context, file format.FileID, buffer []byte, offset int64) (int, error) {
+func (v *memoryVolume) RemoveAll(_ context.Context, root string) error {
+	defer v.enter()()
+	maps.DeleteFunc(v.files, func(path string, _ []byte) bool { return strings.HasPrefix(path, root) })
+	maps.DeleteFunc(v.directories, func(path string, _ bool) bool { return strings.HasPrefix(path, root) })
+	return nil
+}
+
+func (v *memoryVolume) GetSize(_ context.Context, file string) (int64, error) {
+	defer v.enter()()
+	return int64(len(v.files[file])), nil
+}
+
+func (v *memoryVolume) ReadAt(_ context.Context, file string, buffer []byte, offset int64) (int, error) {
 	defer v.enter()()
 	return copy(buffer, v.files[file][min(offset, int64(len(v.files[file]))):]), nil
 }
 
-func (v *memoryVolume) WriteAt(_ context.Context, file format.FileID, data []byte, offset int64) error {
+func (v *memoryVolume) WriteAt(_ context.Context, file string, data []byte, offset int64) error {
 	defer v.enter()()
 	v.resize(file, max(int64(len(v.files[file])), offset+int64(len(data))))
 	copy(v.files[file][offset:], data)
 	return nil
 }
 
-func (v *memoryVolume) Append(_ context.Context, file format.FileID, data []byte) (int64, error) {
+func (v *memoryVolume) Append(_ context.Context, file string, data []byte) (int64, error) {
 	defer v.enter()()
 	v.files[file] = append(v.files[file], data...)
 	return int64(len(v.files[file]) - len(data)), nil
 }
 
-func (v *memoryVolume) Truncate(_ context.Context, file format.FileID, length int64) error {
+func (v *memoryVolume) Truncate(_ context.Context, file string, length int64) error {
 	defer v.enter()()
 	v.resize(file, length)
 	return nil

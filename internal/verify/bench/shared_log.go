@@ -21,7 +21,7 @@ const (
 // A checkpoint verifies a prefix that can no longer change, keeps its checksum and drops its
 // history. No checkpoint can pass the length of a truncate whose outcome is unknown.
 type sharedLog struct {
-	id format.FileID
+	path string
 
 	mutex         sync.Mutex
 	clock         tick
@@ -38,9 +38,9 @@ type sharedLog struct {
 	hasFailed        bool
 }
 
-func newSharedLog(id format.FileID) *sharedLog {
+func newSharedLog(path string) *sharedLog {
 	creation := logOperation{isTruncate: true, started: 1, acknowledged: 2}
-	return &sharedLog{id: id, clock: 2, newestStart: 1, inFlight: map[tick]logOperation{}, finished: []logOperation{creation}}
+	return &sharedLog{path: path, clock: 2, newestStart: 1, inFlight: map[tick]logOperation{}, finished: []logOperation{creation}}
 }
 
 // append fills buffer from p and appends it.
@@ -48,7 +48,7 @@ func (l *sharedLog) append(ctx context.Context, volume Volume, p pattern, buffer
 	l.mutex.Lock()
 	operation := l.begin(logOperation{pattern: p, length: int64(len(buffer))})
 	l.mutex.Unlock()
-	offset, err := volume.Append(ctx, l.id, p.fill(buffer, 0))
+	offset, err := volume.Append(ctx, l.path, p.fill(buffer, 0))
 	if err == nil {
 		operation.offset = offset
 	}
@@ -61,7 +61,7 @@ func (l *sharedLog) truncate(ctx context.Context, volume Volume, delta int64) er
 	l.mutex.Lock()
 	operation := l.begin(logOperation{isTruncate: true, offset: makeUnaligned(max(l.size+delta, l.truncateLimit))})
 	l.mutex.Unlock()
-	err := volume.Truncate(ctx, l.id, operation.offset)
+	err := volume.Truncate(ctx, l.path, operation.offset)
 	l.end(operation, err)
 	return err
 }
@@ -130,12 +130,12 @@ func (l *sharedLog) verify(ctx context.Context, volume Volume) (byteCount int64,
 	if l.hasFailed {
 		return 0, nil // A checkpoint has reported the wrong answer.
 	}
-	info, err := volume.StatContent(ctx, l.id)
+	size, err := volume.GetSize(ctx, l.path)
 	if err != nil {
 		return 0, err
 	}
-	if info.Size < l.verifiedSize {
-		return 0, newWrongAnswer("log %v: size is %d, expected at least %d", l.id, info.Size, l.verifiedSize)
+	if size < l.verifiedSize {
+		return 0, newWrongAnswer("log %v: size is %d, expected at least %d", l.path, size, l.verifiedSize)
 	}
 	var checksum uint32
 	buffer := make([]byte, min(chunkSize, l.verifiedSize))
@@ -147,13 +147,13 @@ func (l *sharedLog) verify(ctx context.Context, volume Volume) (byteCount int64,
 		checksum = crc32.Update(checksum, crc32.IEEETable, chunk)
 	}
 	if checksum != l.verifiedChecksum {
-		return 0, newWrongAnswer("log %v: the first %d bytes changed after they were verified", l.id, l.verifiedSize)
+		return 0, newWrongAnswer("log %v: the first %d bytes changed after they were verified", l.path, l.verifiedSize)
 	}
 	history := newLogHistory(l.finished, l.verifiedSize)
-	if !history.isPossibleSize(info.Size, l.newestStart) {
-		return 0, newWrongAnswer("log %v: size is %d, which no operation that can be the last one produces", l.id, info.Size)
+	if !history.isPossibleSize(size, l.newestStart) {
+		return 0, newWrongAnswer("log %v: size is %d, which no operation that can be the last one produces", l.path, size)
 	}
-	return info.Size, l.verifyRange(ctx, volume, history, info.Size, true)
+	return size, l.verifyRange(ctx, volume, history, size, true)
 }
 
 // verifyRange checks the log from verifiedSize to end against history, and advances verifiedSize.
@@ -167,7 +167,7 @@ func (l *sharedLog) verifyRange(ctx context.Context, volume Volume, history *log
 	}
 	if err := history.check(content, isFinal); err != nil {
 		l.hasFailed = true
-		return newWrongAnswer("log %v: %v", l.id, err)
+		return newWrongAnswer("log %v: %v", l.path, err)
 	}
 	l.verifiedSize = end
 	l.verifiedChecksum = crc32.Update(l.verifiedChecksum, crc32.IEEETable, content)
@@ -175,9 +175,9 @@ func (l *sharedLog) verifyRange(ctx context.Context, volume Volume, history *log
 }
 
 func (l *sharedLog) readFull(ctx context.Context, volume Volume, buffer []byte, offset int64) error {
-	byteCount, err := volume.ReadAt(ctx, l.id, buffer, offset)
+	byteCount, err := volume.ReadAt(ctx, l.path, buffer, offset)
 	if err == nil && byteCount != len(buffer) {
-		return newWrongAnswer("log %v: read at offset %d returned %d bytes, expected %d", l.id, offset, byteCount, len(buffer))
+		return newWrongAnswer("log %v: read at offset %d returned %d bytes, expected %d", l.path, offset, byteCount, len(buffer))
 	}
 	return err
 }

@@ -6,28 +6,27 @@ import (
 	"strconv"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const maxSmallFileSize = 16 << 10
 
 // smallFileSet is the directory that one client fills. A file's name, size and content derive from its index.
 type smallFileSet struct {
-	directory format.FileID
+	directory string
 	seed      pattern
 	count     int
 	failed    map[int]bool
 }
 
-func (s *smallFileSet) describeFile(index int) (name string, size int, content pattern) {
+func (s *smallFileSet) describeFile(index int) (path string, size int, content pattern) {
 	word := s.seed.getWord(int64(index))
-	return strconv.Itoa(index), 1 + int(word>>9)%maxSmallFileSize, pattern(word)
+	return s.directory + "/" + strconv.Itoa(index), 1 + int(word>>9)%maxSmallFileSize, pattern(word)
 }
 
 // create adds the next file. buffer holds at least maxSmallFileSize bytes.
 func (s *smallFileSet) create(ctx context.Context, volume Volume, buffer []byte) (byteCount int, err error) {
-	name, size, content := s.describeFile(s.count)
-	if _, err = createFile(ctx, volume, s.directory, name, content.fill(buffer[:size], 0)); err != nil {
+	path, size, content := s.describeFile(s.count)
+	if err = volume.WriteFile(ctx, path, content.fill(buffer[:size], 0)); err != nil {
 		s.failed[s.count] = true
 	}
 	s.count++
@@ -38,19 +37,15 @@ func (s *smallFileSet) create(ctx context.Context, volume Volume, buffer []byte)
 func (s *smallFileSet) verify(ctx context.Context, volume Volume) (byteCount int64, err error) {
 	buffer := make([]byte, maxSmallFileSize+1)
 	for index := range s.count {
-		name, size, content := s.describeFile(index)
-		info, err := volume.Lookup(ctx, s.directory, name)
+		path, size, content := s.describeFile(index)
+		actualSize, err := volume.ReadAt(ctx, path, buffer, 0)
 		if errors.Is(err, errcode.NotFound) && s.failed[index] {
 			continue
 		} else if err != nil {
 			return byteCount, err
 		}
-		actualSize, err := volume.ReadAt(ctx, info.ID, buffer, 0)
-		if err != nil {
-			return byteCount, err
-		}
 		if matchCount := content.countMatching(buffer[:actualSize], 0); actualSize != size || matchCount != size {
-			return byteCount, newWrongAnswer("file %v: %d of its %d bytes match, expected %d", info.ID, matchCount, actualSize, size)
+			return byteCount, newWrongAnswer("file %v: %d of its %d bytes match, expected %d", path, matchCount, actualSize, size)
 		}
 		byteCount += int64(size)
 	}

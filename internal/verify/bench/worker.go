@@ -42,6 +42,21 @@ func newWorker(ctx context.Context, r *run, index int) (*worker, error) {
 	return &worker{run: r, volume: volume, close: closeVolume, random: random, operationCount: index}, nil
 }
 
+// openFiles opens each file that the worker may write.
+func (w *worker) openFiles(ctx context.Context) error {
+	for _, file := range w.files {
+		if err := w.volume.OpenForWriting(ctx, file.path); err != nil {
+			return err
+		}
+	}
+	for _, log := range w.run.logs {
+		if err := w.volume.OpenForWriting(ctx, log.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // getBuffer returns size bytes that are valid until the next call.
 func (w *worker) getBuffer(size int) []byte {
 	if cap(w.buffer) < size {

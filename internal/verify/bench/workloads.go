@@ -135,7 +135,7 @@ func (r *run) createLargeFiles(ctx context.Context, fileCount int, size int64) e
 		owner.files = append(owner.files, r.files[index])
 	}
 	return runParallel(ctx, fileCount, func(ctx context.Context, index int) error {
-		return r.files[index].create(ctx, r.workers[index%r.ClientCount].volume, r.directory, fmt.Sprintf("file-%d", index))
+		return r.files[index].create(ctx, r.workers[index%r.ClientCount].volume, fmt.Sprintf("%s/file-%d", r.directory, index))
 	})
 }
 
@@ -172,9 +172,8 @@ func (r *run) createLogs(ctx context.Context, logCount int) error {
 	}
 	r.logs = make([]*sharedLog, logCount)
 	return runParallel(ctx, logCount, func(ctx context.Context, index int) error {
-		id, err := createFile(ctx, r.workers[index%r.ClientCount].volume, r.directory, fmt.Sprintf("log-%d", index), nil)
-		r.logs[index] = newSharedLog(id)
-		return err
+		r.logs[index] = newSharedLog(fmt.Sprintf("%s/log-%d", r.directory, index))
+		return r.workers[index%r.ClientCount].volume.OpenForWriting(ctx, r.logs[index].path)
 	})
 }
 
@@ -210,9 +209,9 @@ func prepareTruncate(ctx context.Context, r *run) error {
 func prepareSmallFiles(ctx context.Context, r *run) error {
 	return runParallel(ctx, r.ClientCount, func(ctx context.Context, index int) error {
 		w := r.workers[index]
-		directory, err := createDirectory(ctx, w.volume, r.directory, fmt.Sprintf("client-%d", index))
+		directory := fmt.Sprintf("%s/client-%d", r.directory, index)
 		w.smallFiles = &smallFileSet{directory: directory, seed: w.newPattern(), failed: map[int]bool{}}
-		return err
+		return w.volume.Mkdir(ctx, directory)
 	})
 }
 
