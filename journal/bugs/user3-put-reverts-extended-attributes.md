@@ -10,6 +10,8 @@ Found by a model testing the clients and connectors.
 
 **Alternatives, not built.** Reading them at the end of the body leaves a window of several round trips.
 
-**Cost and limits.** A `PUT` of an existing file has one more read. It retries for as long as the attributes keep changing. As for the mode, the link is unconditional after three conflicts in a row that changed nothing inherited, and can miss a change within that last attempt.
+**Cost and limits.** A `PUT` of an existing file has one more read.
 
-**Test.** `TestPutKeepsAttributeChangesDuringUpload`, `TestPutRevertsNoConcurrentAttributeChange`.
+**Second fix.** The link became unconditional after three conflicts that changed nothing inherited, so that a distant client could not starve. It then reverted a `chmod` within that last attempt. Now it keeps its condition, reserves the entry and the inode after repeated conflicts, and fails with `ErrUnavailable` at the client's timeout.
+
+**Test.** `TestPutKeepsAttributeChangesDuringUpload`, `TestPutRevertsNoConcurrentAttributeChange`, `TestPutKeepsModeThatChangesAfterRepeatedConflicts`, `TestDistantPutSucceedsWhileNearClientKeepsChangingTheFile`.

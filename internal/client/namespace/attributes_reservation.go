@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -20,13 +21,37 @@ func (t *Tree) retryInodeChange(ctx context.Context, id format.FileID, attempt f
 // retryEntryChange is retryWithReservations for a change that depends on the children of entries.
 func (t *Tree) retryEntryChange(ctx context.Context, entries []entryName, attempt func(context.Context) error) error {
 	return t.retryWithReservations(ctx, func() (ids []format.FileID) {
-		keys := t.volume.Keys()
 		for _, entry := range entries {
-			ids = append(ids, wire.DeriveEntryReservationID(entry.parent[:], keys.File(entry.parent).HashName(entry.name, keys.Epoch())))
+			ids = append(ids, t.deriveReservationID(entry))
 		}
 		slices.SortFunc(ids, func(a, b format.FileID) int { return slices.Compare(a[:], b[:]) })
 		return ids
 	}, attempt)
+}
+
+// RetryReplacement repeats attempt after each Conflict, until the client's timeout. attempt reads an entry and its
+// inode, and replaces them on condition that neither has changed. getEntry returns the entry that it read last.
+func (t *Tree) RetryReplacement(ctx context.Context, getEntry func() EntryCondition, attempt func() error) error {
+	listIDs := func() []format.FileID {
+		entry := getEntry()
+		ids := []format.FileID{t.deriveReservationID(entryName{entry.Parent, entry.Name})}
+		if entry.Expected != nil {
+			ids = append(ids, entry.Expected.ID)
+		}
+		return ids
+	}
+	return t.retryWithReservations(ctx, listIDs, func(ctx context.Context) error {
+		// The timeout does not interrupt an attempt, whose outcome would be unknown.
+		if ctx.Err() != nil {
+			return errcode.New(errcode.Unavailable, "other clients kept changing %q until the timeout", getEntry().Name)
+		}
+		return attempt()
+	})
+}
+
+func (t *Tree) deriveReservationID(entry entryName) format.FileID {
+	keys := t.volume.Keys()
+	return wire.DeriveEntryReservationID(entry.parent[:], keys.File(entry.parent).HashName(entry.name, keys.Epoch()))
 }
 
 // retryWithReservations is retryOnConflict, and reserves the result of listIDs after optimisticAttemptCount conflicts.

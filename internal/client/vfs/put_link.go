@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -14,10 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
-
-// maxInheritanceAttempts is the number of links that may conflict with replacements that leave the inherited
-// attributes alone. A distant client would otherwise lose to a near one for as long as that keeps replacing the file.
-const maxInheritanceAttempts = 3
 
 // putRequest says where a new file goes.
 type putRequest struct {
@@ -84,62 +81,92 @@ func (v *Volume) replaceGeneration(ctx context.Context, target location, expecte
 	})
 }
 
+// uploadLink is an uploaded file that has yet to get its name.
+type uploadLink struct {
+	*Volume
+	request putRequest
+	target  location
+	id      format.FileID
+	// inode and attributes are what the file has inherited so far.
+	inode      namespace.NewInode
+	attributes map[string][]byte
+	// expected is that of the request's replacement, or nil.
+	expected *fileInfo
+}
+
 // linkUpload names the file id, whose attributes are from describePut. The link is conditional on what the lookup of
 // target saw, because an upload can take hours. If that has changed, it resolves the path and the attributes again.
-func (v *Volume) linkUpload(ctx context.Context, request putRequest, target location, id format.FileID, inode namespace.NewInode) error {
-	var expected *fileInfo
+func (v *Volume) linkUpload(ctx context.Context, request putRequest, target location, id format.FileID, inode namespace.NewInode) (err error) {
+	l := &uploadLink{Volume: v, request: request, target: target, id: id, inode: inode}
 	if replacement := request.replacement; replacement != nil {
-		var err error
 		if replacement.created, err = v.tree.Stat(ctx, id); err != nil {
 			return err
 		}
-		expected = replacement.expected
+		l.expected = replacement.expected
 	}
-	var stored map[string][]byte
-	for conflictCount := 0; ; conflictCount++ {
-		// This read follows the lookup of target, so a later change or removal makes the link conflict.
-		inherited, err := v.fetchInheritedAttributes(ctx, request, target)
-		if errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) {
-			inherited, err = stored, nil
-		}
-		if err == nil && !maps.EqualFunc(inherited, stored, bytes.Equal) {
-			stored, conflictCount = inherited, 0
-			err = v.tree.UpdateExtendedAttributes(ctx, id, func(attributes map[string][]byte) error {
-				clear(attributes)
-				maps.Copy(attributes, inherited)
-				return nil
-			})
-		}
-		if err != nil {
+	if err := l.tryLink(ctx); !errors.Is(err, errcode.Conflict) {
+		return err
+	}
+	var preconditionErr error
+	err = v.tree.RetryReplacement(ctx, func() namespace.EntryCondition { return l.target.entries[len(l.target.entries)-1] }, func() error {
+		if err := l.refreshTarget(ctx); err != nil {
 			return downgradeUnknownOutcome(err)
 		}
-		ancestry := target.listAncestors()
-		if !request.NoReplace && conflictCount < maxInheritanceAttempts {
-			ancestry = slices.Clone(target.entries)
-			ancestry[len(ancestry)-1].ChangeIndex = target.info.ChangeIndex
+		if actual := l.target.info; l.expected != nil && (actual.ID != l.expected.info.ID || actual.PlaintextGeneration != l.expected.info.PlaintextGeneration) {
+			preconditionErr = errcode.New(errcode.Conflict, "%q was changed, replaced or removed", request.path)
+			return nil
 		}
-		link := func(conditional *client.Volume) error {
-			_, err := conditional.Link(ctx, id, target.parent, target.name, !request.NoReplace)
-			return err
-		}
-		if expected == nil {
-			err = v.tree.ChangeWithin(ctx, ancestry, link)
-		} else {
-			err = v.replaceGeneration(ctx, target, expected, link)
-		}
-		if !errors.Is(err, errcode.Conflict) || expected != nil && conflictCount == maxInheritanceAttempts {
-			return err
-		}
-		previous := inode
-		if target, err = v.resolve(ctx, request.path, request.policy); err == nil {
-			inode, err = v.describePut(ctx, request, target)
-		}
-		if err == nil && (inode.Mode != previous.Mode || inode.UID != previous.UID || inode.GID != previous.GID) {
-			_, err = v.tree.SetAttributes(ctx, id, namespace.AttributeChange{Mode: &inode.Mode, UID: &inode.UID, GID: &inode.GID})
-			conflictCount = 0
-		}
-		if err != nil {
-			return downgradeUnknownOutcome(err)
-		}
+		return l.tryLink(ctx)
+	})
+	return cmp.Or(err, preconditionErr)
+}
+
+func (l *uploadLink) refreshTarget(ctx context.Context) (err error) {
+	target, err := l.resolve(ctx, l.request.path, l.request.policy)
+	if err != nil {
+		return err
 	}
+	inode, err := l.describePut(ctx, l.request, target)
+	if err == nil && (inode.Mode != l.inode.Mode || inode.UID != l.inode.UID || inode.GID != l.inode.GID) {
+		_, err = l.tree.SetAttributes(ctx, l.id, namespace.AttributeChange{Mode: &inode.Mode, UID: &inode.UID, GID: &inode.GID})
+	}
+	if err == nil {
+		l.target, l.inode = target, inode
+	}
+	return err
+}
+
+// inheritAttributes follows the lookup of the target, so a later change or removal makes the link conflict.
+func (l *uploadLink) inheritAttributes(ctx context.Context) error {
+	inherited, err := l.fetchInheritedAttributes(ctx, l.request, l.target)
+	if err != nil || maps.EqualFunc(inherited, l.attributes, bytes.Equal) {
+		return ignoreMissing(err)
+	}
+	l.attributes = inherited
+	return l.tree.UpdateExtendedAttributes(ctx, l.id, func(attributes map[string][]byte) error {
+		clear(attributes)
+		maps.Copy(attributes, inherited)
+		return nil
+	})
+}
+
+// tryLink fails with Conflict if the path or the inode of the target has changed since its lookup.
+func (l *uploadLink) tryLink(ctx context.Context) error {
+	if err := l.inheritAttributes(ctx); err != nil {
+		return downgradeUnknownOutcome(err)
+	}
+	target := l.target
+	link := func(conditional *client.Volume) error {
+		_, err := conditional.Link(ctx, l.id, target.parent, target.name, !l.request.NoReplace)
+		return err
+	}
+	if l.expected != nil {
+		return l.replaceGeneration(ctx, target, l.expected, link)
+	}
+	ancestry := target.listAncestors()
+	if !l.request.NoReplace {
+		ancestry = slices.Clone(target.entries)
+		ancestry[len(ancestry)-1].ChangeIndex = target.info.ChangeIndex
+	}
+	return l.tree.ChangeWithin(ctx, ancestry, link)
 }
