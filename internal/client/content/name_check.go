@@ -61,7 +61,7 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 // sends the commit again, because another wait in the queue and another upload would meet further freezes.
 func (t *transaction) sendCheckedCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	for checkCount := 1; ; checkCount++ {
-		reply, err := t.file.sendCommit(ctx, t.operation, request)
+		reply, err := t.sendModeCheckedCommit(ctx, request)
 		if err != nil || reply.ActualFreezes == nil || t.expectedFreezes == nil {
 			return reply, err
 		}

@@ -81,6 +81,7 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 		Relay:       f.engine.getRelayMode(),
 		RoundTripUs: client.GetRoundTripMicroseconds(),
 	}
+	request.AttributeVersion = t.mode.version
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0
 	request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
 	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
@@ -128,6 +129,9 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 		if err := t.checkName(ctx, grant.EndedFreezes); err != nil {
 			return outcome{}, err
 		}
+	}
+	if err := t.recheckMode(ctx, grant.ModeVersion); err != nil {
+		return outcome{}, err
 	}
 	current, err := t.file.openMap(ctx, grant.Current)
 	if err != nil {

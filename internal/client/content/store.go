@@ -52,9 +52,10 @@ type Store struct {
 // mutationChecks is what a transaction takes from its Store.
 type mutationChecks struct {
 	guard session.Guard
-	// history and resolveName can be nil.
+	// The remaining fields can be nil.
 	history     *WriteHistory
 	resolveName NameResolver
+	modeGuard   ModeGuard
 }
 
 // storeState is shared by all handles.

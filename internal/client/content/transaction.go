@@ -33,6 +33,7 @@ type transaction struct {
 	condition  generationCondition
 	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
+	mode            modeCheck
 	// requiredGeneration is that of the WriteHistory, and committedGeneration that of a COMMITTED reply.
 	requiredGeneration, committedGeneration uint64
 
@@ -84,6 +85,9 @@ func (t *transaction) run(ctx context.Context) (offset int64, err error) {
 		}
 	}
 	t.enableNameCheck(ctx)
+	if err := t.checkMode(ctx); err != nil {
+		return 0, err
+	}
 	if len(t.mutations) == 1 && len(t.mutations[0].data) == 0 {
 		return t.runAttempts(ctx) // A mutation without data may free space, so a full cluster must not delay it.
 	}

@@ -71,7 +71,8 @@ type AttributeChange struct {
 	UID, GID   *uint32
 	AccessTime *time.Time
 	// ModifyTime holds until the contents change.
-	ModifyTime *time.Time
+	ModifyTime  *time.Time
+	clearsSetID bool
 }
 
 func getInodeType(mode fs.FileMode) wire.Inode_Type {
@@ -234,7 +235,7 @@ func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change Attri
 		if err != nil {
 			return err
 		}
-		if start != nil && change.isOverwrittenIn(opened, *start) {
+		if start != nil && !change.clearsSetID && change.isOverwrittenIn(opened, *start) {
 			reply = view
 			return nil
 		}
@@ -269,6 +270,9 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	attributes.ChangeVersion, attributes.ChangedFields = version.attributeVersion+1, change.getFieldMask()
 	if change.Mode != nil {
 		attributes.Mode = uint32(fs.FileMode(attributes.Mode).Type() | *change.Mode&permissionBits)
+	}
+	if change.clearsSetID {
+		attributes.Mode = uint32(RemoveSetID(fs.FileMode(attributes.Mode)))
 	}
 	if change.UID != nil {
 		attributes.Uid = *change.UID

@@ -3,7 +3,9 @@ package namespace
 import (
 	"context"
 	"io/fs"
+	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -20,6 +22,11 @@ func RemoveSetID(mode fs.FileMode) fs.FileMode {
 
 // GetMode is Stat for the mode alone. It does not depend on the contents of a file, which others may keep changing.
 func (t *Tree) GetMode(ctx context.Context, id format.FileID) (fs.FileMode, error) {
+	info, err := t.statWithoutContents(ctx, id)
+	return info.Mode, err
+}
+
+func (t *Tree) statWithoutContents(ctx context.Context, id format.FileID) (Info, error) {
 	var opened openedInode
 	if !t.leases.View(func(view *readlease.View) bool {
 		opened, _ = view.Get(getLeasedObject(id), inodeFactKey{}).(openedInode)
@@ -30,18 +37,58 @@ func (t *Tree) GetMode(ctx context.Context, id format.FileID) (fs.FileMode, erro
 			opened, err = t.openInode(ctx, id, view)
 		}
 		if err != nil {
-			return 0, err
+			return Info{}, err
 		}
 		t.leaseInode(opened)
 	}
-	return fs.FileMode(opened.attributes.Mode), nil
+	return opened.buildInfo(content.Info{}), nil
 }
 
-// ClearSetID applies RemoveSetID to a file.
+// ClearSetID atomically applies RemoveSetID to a file. It stores a new version of the attributes in any case.
 func (t *Tree) ClearSetID(ctx context.Context, id format.FileID) (Info, error) {
-	info, err := t.Stat(ctx, id)
-	if err != nil || info.Mode == RemoveSetID(info.Mode) {
-		return info, err
+	return t.SetAttributes(ctx, id, AttributeChange{clearsSetID: true})
+}
+
+// SetIDGuard is the content.ModeGuard that clears a file's set-ID bits before each change of its contents, so that
+// no new contents run with the privileges of its owner or group.
+type SetIDGuard struct {
+	tree *Tree
+	id   format.FileID
+	// checkedVersion is an attribute version without set-ID bits that was read at feature level 3, or 0.
+	checkedVersion atomic.Uint64
+}
+
+// NewSetIDGuard returns the guard of a file that the caller has just looked up.
+func (t *Tree) NewSetIDGuard(ctx context.Context, info Info) *SetIDGuard {
+	g := &SetIDGuard{tree: t, id: info.ID}
+	if hasLevel, _ := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); hasLevel && info.Mode == RemoveSetID(info.Mode) {
+		g.checkedVersion.Store(info.AttributeVersion)
 	}
-	return t.SetAttributes(ctx, id, AttributeChange{Mode: new(RemoveSetID(info.Mode))})
+	return g
+}
+
+// CheckMode implements content.ModeGuard. Below feature level 3, each call fetches the mode.
+func (g *SetIDGuard) CheckMode(ctx context.Context, minVersion uint64, conflictCount int) (uint64, error) {
+	if version := g.checkedVersion.Load(); version != 0 && version >= minVersion && conflictCount < optimisticAttemptCount {
+		return version, nil
+	}
+	ctx, cancel := g.tree.volume.Client.WithTimeout(ctx)
+	defer cancel()
+	hasLevel, err := g.tree.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3)
+	if err != nil {
+		return 0, err
+	}
+	if conflictCount >= optimisticAttemptCount {
+		g.tree.updateReservation(ctx, &wire.ReserveInodeRequest{File: g.id[:]}) // It must outlast the commit, so it expires.
+	}
+	info, err := g.tree.statWithoutContents(ctx, g.id)
+	// A version below minVersion means that an announced chmod has yet to apply. Taking its version makes it conflict.
+	for err == nil && (info.Mode != RemoveSetID(info.Mode) || info.AttributeVersion < minVersion) {
+		info, err = g.tree.ClearSetID(ctx, g.id)
+	}
+	if err != nil || !hasLevel {
+		return 0, err
+	}
+	g.checkedVersion.Store(info.AttributeVersion)
+	return info.AttributeVersion, nil
 }

@@ -110,6 +110,9 @@ func (v *Volume) openInode(ctx context.Context, info namespace.Info, path string
 		positionLock: semaphore.NewWeighted(1),
 	}
 	description.openedTree = v.tree.Require(client.Preconditions{History: &description.history})
+	if allowsWriting(flag) {
+		description.openedTree = clearSetIDOnWrite(ctx, description.openedTree, info)
+	}
 	return &File{ctx, description.openedTree, description}
 }
 
@@ -219,7 +222,7 @@ func (f *File) WriteTo(writer io.Writer) (_ int64, err error) {
 // WriteAt implements [io.WriterAt].
 func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 	defer wrapPathError(f.ctx, "write", f.path, &err)
-	if err := f.prepareMutation(); err != nil {
+	if err := f.checkWritable(); err != nil {
 		return 0, err
 	}
 	if f.flag&os.O_APPEND != 0 {
@@ -234,7 +237,7 @@ func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 // Write implements [io.Writer].
 func (f *File) Write(data []byte) (_ int, err error) {
 	defer wrapPathError(f.ctx, "write", f.path, &err)
-	if err := f.prepareMutation(); err != nil || len(data) == 0 {
+	if err := f.checkWritable(); err != nil || len(data) == 0 {
 		return 0, err
 	}
 	if err := f.lockPosition(); err != nil {
@@ -297,7 +300,7 @@ func (f *File) setAttributes(operation string, change namespace.AttributeChange)
 // Append adds data to the end of the file atomically, and returns the offset at which it starts.
 func (f *File) Append(data []byte) (offset int64, err error) {
 	defer wrapPathError(f.ctx, "append", f.path, &err)
-	if err := f.prepareMutation(); err != nil {
+	if err := f.checkWritable(); err != nil {
 		return 0, err
 	}
 	return f.tree.Append(f.ctx, f.id, data)
@@ -306,7 +309,7 @@ func (f *File) Append(data []byte) (offset int64, err error) {
 // Truncate sets the length of the file.
 func (f *File) Truncate(size int64) (err error) {
 	defer wrapPathError(f.ctx, "truncate", f.path, &err)
-	if err := f.prepareMutation(); err != nil {
+	if err := f.checkWritable(); err != nil {
 		return err
 	}
 	return f.tree.Truncate(f.ctx, f.id, size)
@@ -315,7 +318,7 @@ func (f *File) Truncate(size int64) (err error) {
 // PunchHole replaces length bytes at offset with zeros, and keeps the size of the file.
 func (f *File) PunchHole(offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "punch", f.path, &err)
-	if err := f.prepareMutation(); err != nil {
+	if err := f.checkWritable(); err != nil {
 		return err
 	}
 	return f.tree.ZeroRange(f.ctx, f.id, offset, length, false)

@@ -60,9 +60,7 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 		if !target.exists {
 			_, err = v.put(ctx, putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions}, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
-			if err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode); err == nil {
-				err = v.requireName(path).Commit(ctx, target.info.ID, replacement)
-			}
+			err = clearSetIDOnWrite(ctx, v.requireName(path), target.info).Commit(ctx, target.info.ID, replacement)
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
 			return err
@@ -84,15 +82,10 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 		return err
 	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
-	if err == nil && target.info.ID == known.info.ID {
-		if target.info.PlaintextGeneration == known.info.PlaintextGeneration {
-			err = clearSetID(ctx, v.tree, target.info.ID, target.info.Mode)
-		}
-		if err == nil {
-			err = v.requireName(path).CommitIfUnchanged(ctx, known.info.ID, replacement, known.info.PlaintextGeneration)
-		}
+	if actual := target.info; err == nil && actual.ID == known.info.ID && actual.PlaintextGeneration == known.info.PlaintextGeneration {
+		err = clearSetIDOnWrite(ctx, v.requireName(path), actual).CommitIfUnchanged(ctx, actual.ID, replacement, actual.PlaintextGeneration)
 	} else if err == nil {
-		err = errcode.New(errcode.Conflict, "path has file %v, expected %v", target.info.ID, known.info.ID)
+		err = errcode.New(errcode.Conflict, "path has generation %d of file %v, expected %d of %v", actual.PlaintextGeneration, actual.ID, known.info.PlaintextGeneration, known.info.ID)
 	}
 	if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.FileDeleted) {
 		return errcode.New(errcode.Conflict, "file %v was removed", known.info.ID)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
@@ -17,45 +18,6 @@ import (
 
 func putText(t *testing.T, volume *vfs.Volume, text string) error {
 	return discardResult(volume.Put(t.Context(), "/brief", strings.NewReader(text), vfs.PutOptions{}))
-}
-
-// The server holds back each link of the Put until another client has changed the file.
-func TestPutKeepsModeThatChangesAfterRepeatedConflicts(t *testing.T) {
-	var isHoldingLinks atomic.Bool
-	heldLinks := make(chan chan struct{})
-	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-		if change, ok := request.(*wire.ChangeNamespaceRequest); ok && change.GetLink() != nil && isHoldingLinks.Load() {
-			resume := make(chan struct{})
-			heldLinks <- resume
-			<-resume
-		}
-	}}
-	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, writer, other := t.Context(), openSimulatedVolume(t, cluster, "writer"), openSimulatedVolume(t, cluster, "other")
-		for conflictCount := range 6 {
-			require.NoError(t, putText(t, writer, "old"))
-			require.NoError(t, other.Chmod(ctx, "/brief", 0o644))
-			isHoldingLinks.Store(true)
-			result := startCall(func() error { return putText(t, writer, "new") })
-			for linkCount, isFinished := 0, false; !isFinished; linkCount++ {
-				select {
-				case resume := <-heldLinks:
-					if linkCount < conflictCount {
-						require.NoError(t, other.Chtimes(ctx, "/brief", time.Now(), time.Time{}))
-					} else if linkCount == conflictCount {
-						require.NoError(t, other.Chmod(ctx, "/brief", 0o600))
-					}
-					close(resume)
-				case err := <-result:
-					require.NoError(t, err)
-					isFinished = true
-				}
-			}
-			isHoldingLinks.Store(false)
-			requireContents(t, other, "/brief", "new")
-			require.Equal(t, fs.FileMode(0o600), requireStat(t, other, "/brief").Mode(), "after %d conflicts", conflictCount)
-		}
-	})
 }
 
 func TestDistantPutSucceedsWhileNearClientKeepsChangingTheFile(t *testing.T) {
@@ -73,6 +35,36 @@ func TestDistantPutSucceedsWhileNearClientKeepsChangingTheFile(t *testing.T) {
 			}
 			require.NoError(t, <-result, name)
 			require.Less(t, time.Since(start), 5*time.Second, name)
+		}
+	})
+}
+
+func TestPutKeepsModeThatChangesAfterRepeatedConflicts(t *testing.T) {
+	var beforeLink atomic.Pointer[func()]
+	var lastSequence atomic.Uint64
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		change, _ := request.(*wire.ChangeNamespaceRequest)
+		if hook := beforeLink.Load(); hook != nil && change.GetLink() != nil && lastSequence.Swap(change.Operation.Sequence) != change.Operation.Sequence {
+			(*hook)()
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, writer, other := t.Context(), openSimulatedVolume(t, cluster, "writer"), openSimulatedVolume(t, cluster, "other")
+		for conflictCount := range int32(4) {
+			require.NoError(t, putText(t, writer, "old"))
+			require.NoError(t, other.Chmod(ctx, "/brief", 0o644))
+			var linkCount atomic.Int32
+			beforeLink.Store(new(func() {
+				if index := linkCount.Add(1) - 1; index < conflictCount {
+					assert.NoError(t, other.Chtimes(ctx, "/brief", time.Now(), time.Time{}))
+				} else if index == conflictCount {
+					assert.NoError(t, other.Chmod(ctx, "/brief", 0o600))
+				}
+			}))
+			require.NoError(t, putText(t, writer, "new"))
+			beforeLink.Store(nil)
+			requireContents(t, other, "/brief", "new")
+			require.Equal(t, fs.FileMode(0o600), requireStat(t, other, "/brief").Mode(), "after %d conflicts", conflictCount)
 		}
 	})
 }

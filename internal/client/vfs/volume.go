@@ -85,10 +85,7 @@ func (v *Volume) Truncate(ctx context.Context, path string, size int64) (err err
 
 // truncateResolved truncates the file that a lookup of path has found. It can fail with content.ErrNameChanged.
 func (v *Volume) truncateResolved(ctx context.Context, path string, info namespace.Info, size int64) error {
-	if err := clearSetID(ctx, v.tree, info.ID, info.Mode); err != nil {
-		return err
-	}
-	return v.requireName(path).Truncate(ctx, info.ID, size)
+	return clearSetIDOnWrite(ctx, v.requireName(path), info).Truncate(ctx, info.ID, size)
 }
 
 // Defragment merges the extents that small writes and appends have left in the file at path, and returns how many it

@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -39,6 +38,6 @@ func TestOpenFileIsWritableWhileNameShardHasNoQuorum(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		_, err = file.Append([]byte("second"))
 		stoppedShard.Store(0)
-		knownbug.ExpectIntermittentFailure(t, "raft4-names", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
