@@ -149,17 +149,21 @@ func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Re
 // Handle serves the method with one goroutine per request. ctx ends at the caller's deadline, with the
 // connection, or when handle returns.
 func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx context.Context, caller Peer, request *Request) (*Response, error)) {
+	if m.isMutation {
+		panic(fmt.Sprintf("rpc: method %s needs HandleMutation", m.name))
+	}
+	m.registerTask(server, func(ctx context.Context, call *serverCall, request *Request) (*Response, error) {
+		return handle(ctx, call.caller, request)
+	})
+}
+
+func (m *Method[Request, Response]) registerTask(server *Server, handle func(context.Context, *serverCall, *Request) (*Response, error)) {
 	m.register(server, false, func(call *serverCall, request Message) {
 		server.handlerTasks.Go(func() {
 			defer call.recoverPanic()
 			ctx, cancel := call.newContext()
 			defer cancel()
-			ctx, err := call.attachMutationID(ctx)
-			if err != nil {
-				call.reply(nil, err)
-				return
-			}
-			response, err := handle(ctx, call.caller, any(request).(*Request))
+			response, err := handle(ctx, call, any(request).(*Request))
 			call.reply(any(response).(Message), err)
 		})
 	})

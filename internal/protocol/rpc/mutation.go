@@ -16,7 +16,7 @@ import (
 //	mutationIDTag (1) | mutation ID | request
 const MutationIDSize = 16
 
-// BoundMutationIDSize is the size of the result of GetMutationID, which is the ID followed by a digest of the request.
+// BoundMutationIDSize is the size of the result of Mutation.GetID, which is the ID followed by a digest of the request.
 const BoundMutationIDSize = MutationIDSize + sha256.Size
 
 // mutationIDTag starts no protobuf message.
@@ -60,48 +60,49 @@ func (call *serverCall) takeMutationID(payload []byte) []byte {
 	}
 	digest := sha256.New()
 	fmt.Fprintf(digest, "%d %t %q %s", call.handler.id, call.caller.IsMember, call.caller.Name, payload)
-	call.mutationID = digest.Sum(slices.Clone(payload[1 : 1+MutationIDSize]))
+	call.mutation = &Mutation{boundID: digest.Sum(slices.Clone(payload[1 : 1+MutationIDSize]))}
 	return payload[1+MutationIDSize:]
 }
 
-type mutationIDKey struct{}
+// Mutation is one copy of a client's request for a change, as its handler has it.
+type Mutation struct {
+	boundID     []byte
+	hasProposed atomic.Bool
+}
 
-// attachMutationID returns the handler's context.
-func (call *serverCall) attachMutationID(ctx context.Context) (context.Context, error) {
-	switch {
-	case !call.handler.isMutation:
-		return ctx, nil
-	case call.mutationID == nil: // A delayed copy of the request could apply again.
-		return nil, errcode.New(errcode.UnsupportedVersion, "%s has no mutation ID; upgrade this client", call.handler.name)
+// NoMutation is the origin of a server's own change, and of a step that every copy of a request may repeat.
+var NoMutation *Mutation
+
+// GetID returns the bound mutation ID, or nil for NoMutation.
+func (m *Mutation) GetID() []byte {
+	if m == nil {
+		return nil
 	}
-	return context.WithValue(context.WithValue(ctx, hasProposedKey{}, &call.hasProposed), mutationIDKey{}, call.mutationID), nil
+	return m.boundID
 }
 
-// GetMutationID returns the bound mutation ID of the request that a handler serves, or nil.
-func GetMutationID(ctx context.Context) []byte {
-	id, _ := ctx.Value(mutationIDKey{}).([]byte)
-	return id
-}
-
-// WithoutMutationID returns the context for a step that prepares or follows the change, and that every copy may repeat.
-// RecordProposal ignores it.
-func WithoutMutationID(ctx context.Context) context.Context {
-	return context.WithValue(context.WithValue(ctx, hasProposedKey{}, nil), mutationIDKey{}, nil)
-}
-
-type hasProposedKey struct{}
-
-// RecordProposal notes that the mutation that a handler serves has applied, or may still apply. For another ctx it does nothing.
-func RecordProposal(ctx context.Context) {
-	if hasProposed, ok := ctx.Value(hasProposedKey{}).(*atomic.Bool); ok {
-		hasProposed.Store(true)
+// RecordProposal notes that the mutation has applied, or may still apply.
+func (m *Mutation) RecordProposal() {
+	if m != nil {
+		m.hasProposed.Store(true)
 	}
+}
+
+// HandleMutation is Handle for a method from AsMutation. It refuses a request without a mutation ID, because a delayed
+// copy of that could apply again.
+func (m *Method[Request, Response]) HandleMutation(server *Server, handle func(ctx context.Context, origin *Mutation, caller Peer, request *Request) (*Response, error)) {
+	m.registerTask(server, func(ctx context.Context, call *serverCall, request *Request) (*Response, error) {
+		if call.mutation == nil {
+			return nil, errcode.New(errcode.UnsupportedVersion, "%s has no mutation ID; upgrade this client", m.name)
+		}
+		return handle(ctx, call.mutation, call.caller, request)
+	})
 }
 
 // classifyMutationError turns NotLeader and Overloaded into Unavailable after RecordProposal. The caller would otherwise
 // count this copy as having no effect, and take the refusal of the next one for a definite failure.
 func (call *serverCall) classifyMutationError(err error) error {
-	if code := errcode.GetCode(err); !call.hasProposed.Load() || code != errcode.NotLeader && code != errcode.Overloaded {
+	if code := errcode.GetCode(err); call.mutation == nil || !call.mutation.hasProposed.Load() || code != errcode.NotLeader && code != errcode.Overloaded {
 		return err
 	}
 	unresolved := errcode.New(errcode.Unavailable, "%s was proposed and may apply: %v", call.handler.name, err)

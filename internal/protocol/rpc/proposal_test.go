@@ -12,25 +12,21 @@ import (
 
 func TestTransientErrorOfProposedMutationIsUnavailable(t *testing.T) {
 	for name, c := range map[string]struct {
-		isMutation, isProposed bool
-		returned, expected     errcode.Code
+		isProposed         bool
+		returned, expected errcode.Code
 	}{
-		"deposed leader":           {true, true, errcode.NotLeader, errcode.Unavailable},
-		"overload in a later step": {true, true, errcode.Overloaded, errcode.Unavailable},
-		"state machine refuses":    {true, true, errcode.Exists, errcode.Exists},
-		"redirect":                 {true, false, errcode.NotLeader, errcode.NotLeader},
-		"overload":                 {true, false, errcode.Overloaded, errcode.Overloaded},
-		"other method":             {false, true, errcode.NotLeader, errcode.NotLeader},
+		"deposed leader":           {true, errcode.NotLeader, errcode.Unavailable},
+		"overload in a later step": {true, errcode.Overloaded, errcode.Unavailable},
+		"state machine refuses":    {true, errcode.Exists, errcode.Exists},
+		"redirect":                 {false, errcode.NotLeader, errcode.NotLeader},
+		"overload":                 {false, errcode.Overloaded, errcode.Overloaded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
-				method := testMethod
-				if c.isMutation {
-					method = method.AsMutation().WithMutationID(make([]byte, rpc.MutationIDSize))
-				}
-				method.Handle(f.server, func(ctx context.Context, _ rpc.Peer, _ *message) (*message, error) {
+				method := testMethod.AsMutation().WithMutationID(make([]byte, rpc.MutationIDSize))
+				method.HandleMutation(f.server, func(_ context.Context, origin *rpc.Mutation, _ rpc.Peer, _ *message) (*message, error) {
 					if c.isProposed {
-						rpc.RecordProposal(ctx)
+						origin.RecordProposal()
 					}
 					return nil, &errcode.Error{Code: c.returned, Redirect: "meta2:1"}
 				})

@@ -221,9 +221,8 @@ type serverCall struct {
 	memory, reservedBytes int64
 	// payloadBuffer holds the request if it is borrowed.
 	payloadBuffer *buffer
-	mutationID    []byte
-	// hasProposed is set by RecordProposal.
-	hasProposed atomic.Bool
+	// mutation is nil unless the request has a mutation ID.
+	mutation *Mutation
 }
 
 // readPayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.

@@ -46,7 +46,7 @@ func setHook[Response any](m *modifiedServers, alter func(*Response)) {
 }
 
 func forward[Request, Response any](m *modifiedServers, server *rpc.Server, method *rpc.Method[Request, Response], storageAddress string) {
-	method.Handle(server, func(ctx context.Context, _ rpc.Peer, request *Request) (response *Response, err error) {
+	handle := func(ctx context.Context, _ rpc.Peer, request *Request) (response *Response, err error) {
 		if storageAddress != "" {
 			response, err = method.Call(ctx, m.pool, storageAddress, request)
 		} else {
@@ -62,6 +62,13 @@ func forward[Request, Response any](m *modifiedServers, server *rpc.Server, meth
 			(*hook)(response)
 		}
 		return response, err
+	}
+	if !method.IsMutation() {
+		method.Handle(server, handle)
+		return
+	}
+	method.HandleMutation(server, func(ctx context.Context, _ *rpc.Mutation, caller rpc.Peer, request *Request) (*Response, error) {
+		return handle(ctx, caller, request)
 	})
 }
 
@@ -98,7 +105,7 @@ func runModified(t *testing.T, test func(*testing.T, *simcluster.Cluster, *modif
 				m.stagedCount.Add(1)
 				return &wire.Empty{}, m.stageGrants(request)
 			})
-			wire.StartEpoch.Handle(server, func(_ context.Context, _ rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
+			wire.StartEpoch.HandleMutation(server, func(_ context.Context, _ *rpc.Mutation, _ rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
 				return &wire.Empty{}, m.startEpoch(request)
 			})
 		})

@@ -181,7 +181,7 @@ func (n *Node) GetTopology() *wire.Topology { return n.getView().Topology }
 
 // UpdateTopology commits the changes, if any, that modify makes to a copy of the topology. modify may be called
 // more than once. Only the leader of group 0 accepts it.
-func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) error) error {
+func (n *Node) UpdateTopology(ctx context.Context, origin *rpc.Mutation, modify func(*wire.Topology) error) error {
 	g := n.Group(0)
 	for {
 		// A recovery can lose the entry of a topology that servers have adopted. It is then committed again.
@@ -196,7 +196,7 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 		previous := n.GetTopology()
 		next := proto.CloneOf(previous)
 		// A mutation is recorded even if it changes nothing, so that a late copy of it cannot undo a later one.
-		mutationID := rpc.GetMutationID(ctx)
+		mutationID := origin.GetID()
 		if err := modify(next); err != nil {
 			return g.refuseUnlessApplied(ctx, mutationID, err)
 		} else if isStored && mutationID == nil && proto.Equal(next, previous) {
@@ -205,7 +205,7 @@ func (n *Node) UpdateTopology(ctx context.Context, modify func(*wire.Topology) e
 		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
 			return err
 		}
-		if index, err := g.commitControlEntry(ctx, &wire.CommandBatch{Topology: next, MutationId: mutationID}); index != 0 || err != nil {
+		if index, err := g.commitControlEntry(ctx, origin, &wire.CommandBatch{Topology: next, MutationId: mutationID}); index != 0 || err != nil {
 			return err
 		}
 	}
@@ -238,7 +238,7 @@ func (n *Node) checkMemberIDs(next *wire.Topology) error {
 //
 // The old server must never run again. This is refused while it answers, and servers that have
 // learned of the replacement ignore it.
-func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
+func (n *Node) ReplaceMember(ctx context.Context, origin *rpc.Mutation, replacement Member) error {
 	g := n.Group(0)
 	if err := g.CheckLeader(); err != nil {
 		return err
@@ -254,10 +254,10 @@ func (n *Node) ReplaceMember(ctx context.Context, replacement Member) error {
 		return errcode.New(errcode.Conflict, "metadata server %s still runs at %s: stop it first", member.name, address)
 	}
 	// The entry changes the stored topology, which must be the newest.
-	if err := n.UpdateTopology(rpc.WithoutMutationID(ctx), func(*wire.Topology) error { return nil }); err != nil {
+	if err := n.UpdateTopology(ctx, rpc.NoMutation, func(*wire.Topology) error { return nil }); err != nil {
 		return err
 	}
-	_, err := g.commitControlEntry(ctx, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}, MutationId: rpc.GetMutationID(ctx)})
+	_, err := g.commitControlEntry(ctx, origin, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}, MutationId: origin.GetID()})
 	return err
 }
 
@@ -283,8 +283,8 @@ func (n *Node) isAnswering(ctx context.Context, member *peer) bool {
 	return len(n.QueryMembers(ctx, func(name string) bool { return name == member.name })) > 0
 }
 
-func (n *Node) handleReplaceMember(ctx context.Context, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
-	return &wire.Empty{}, n.ReplaceMember(ctx, Member{Name: request.Name, Address: request.Address})
+func (n *Node) handleReplaceMember(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
+	return &wire.Empty{}, n.ReplaceMember(ctx, origin, Member{Name: request.Name, Address: request.Address})
 }
 
 func loadTopology(reader kv.Reader) *wire.Topology {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
@@ -28,7 +29,7 @@ func (c *testCluster) updateTopology(modify func(*wire.Topology)) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 500*time.Millisecond)
 	defer cancel()
-	return leader != nil && leader.UpdateTopology(ctx, func(next *wire.Topology) error {
+	return leader != nil && leader.UpdateTopology(ctx, rpc.NoMutation, func(next *wire.Topology) error {
 		for _, status := range statuses {
 			for index, group := range status.Groups {
 				topology.FinishMove(next.Groups[index], group.SettledVersion)

@@ -105,7 +105,7 @@ func Start(config Config) (*Node, error) {
 	wire.GetMetaIdentity.Handle(config.Server, n.handleGetIdentity)
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
-	wire.ReplaceMember.Handle(config.Server, n.handleReplaceMember)
+	wire.ReplaceMember.HandleMutation(config.Server, n.handleReplaceMember)
 	wire.ForceRejoin.Handle(config.Server, n.handleForceRejoin)
 	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.runApply) })
 	n.goroutines.Go(n.runMembershipWriter)

@@ -60,10 +60,15 @@ func (r rejection) deliver() {
 // command afterwards. After Overloaded or TooLarge the command never applies; after NotLeader,
 // Unavailable or the end of ctx it still may.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	return g.ProposeMutation(ctx, rpc.NoMutation, command)
+}
+
+// ProposeMutation is Propose, and records the proposal in origin.
+func (g *Group) ProposeMutation(ctx context.Context, origin *rpc.Mutation, command []byte) (any, error) {
 	if err := g.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}
-	return awaitResult(ctx, func(done callback) { g.ProposeAsync(command, done) })
+	return awaitResult(ctx, origin, func(done callback) { g.ProposeAsync(command, done) })
 }
 
 // ProposeAsync is Propose with a callback. Commands apply in the order of the calls. done is called
@@ -140,8 +145,8 @@ func (g *Group) proposeEntry(batch *wire.CommandBatch, callbacks []callback) boo
 }
 
 // commitControlEntry commits an entry without commands, ahead of the queue, and returns its index.
-func (g *Group) commitControlEntry(ctx context.Context, batch *wire.CommandBatch) (uint64, error) {
-	result, err := awaitResult(ctx, func(done callback) {
+func (g *Group) commitControlEntry(ctx context.Context, origin *rpc.Mutation, batch *wire.CommandBatch) (uint64, error) {
+	result, err := awaitResult(ctx, origin, func(done callback) {
 		if !g.lock() {
 			done(nil, g.node.newStoppedError())
 			return
@@ -185,7 +190,7 @@ func (g *Group) takeCallbacks(applied position) (callbacks []callback) {
 	return callbacks
 }
 
-func awaitResult(ctx context.Context, start func(done callback)) (any, error) {
+func awaitResult(ctx context.Context, origin *rpc.Mutation, start func(done callback)) (any, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -198,11 +203,11 @@ func awaitResult(ctx context.Context, start func(done callback)) (any, error) {
 	select {
 	case o := <-outcomes:
 		if !errors.Is(o.err, errcode.Overloaded) {
-			rpc.RecordProposal(ctx)
+			origin.RecordProposal()
 		}
 		return o.result, o.err
 	case <-ctx.Done():
-		rpc.RecordProposal(ctx)
+		origin.RecordProposal()
 		return nil, ctx.Err()
 	}
 }

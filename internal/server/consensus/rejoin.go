@@ -142,7 +142,7 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 		}
 		g.unlock()
 	}
-	index, err := g.commitControlEntry(ctx, &wire.CommandBatch{})
+	index, err := g.commitControlEntry(ctx, rpc.NoMutation, &wire.CommandBatch{})
 	return &wire.AddLearnerResponse{BarrierIndex: index}, err
 }
 

@@ -107,15 +107,15 @@ func (s *service) handleReadAccess(ctx context.Context, peer rpc.Peer, query *wi
 
 // proposeAndEnforce applies a command that adds to the access log. It returns once every shard has
 // applied the entry, and every server's gate has either done so or lost its lease.
-func (s *service) proposeAndEnforce(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) (*wire.Empty, error) {
-	if err := s.proposeAccessChange(ctx, peer, command); err != nil {
+func (s *service) proposeAndEnforce(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, command *wire.MemberCommand) (*wire.Empty, error) {
+	if err := s.proposeAccessChange(ctx, origin, peer, command); err != nil {
 		return nil, err
 	}
 	return &wire.Empty{}, s.enforceAccessLog(ctx)
 }
 
 // proposeAccessChange applies and logs a command that adds to the access log.
-func (s *service) proposeAccessChange(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
+func (s *service) proposeAccessChange(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, command *wire.MemberCommand) error {
 	var before, version uint64
 	readVersion := func(target *uint64) error {
 		return s.group.ReadLocal(func(reader kv.Reader) error {
@@ -126,7 +126,7 @@ func (s *service) proposeAccessChange(ctx context.Context, peer rpc.Peer, comman
 	if err := readVersion(&before); err != nil {
 		return err
 	}
-	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
+	if err := s.proposeMemberCommand(ctx, origin, peer, command); err != nil {
 		return err
 	}
 	if err := readVersion(&version); err != nil {

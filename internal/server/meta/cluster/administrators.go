@@ -47,17 +47,17 @@ func (s *service) handleRecordAdministrator(ctx context.Context, caller rpc.Peer
 	if err := cmp.Or(s.config.Router.CheckCaller(caller), validateName("administrator name", request.Name)); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{RecordAdministrator: request.Name}).err
+	return &wire.Empty{}, s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{RecordAdministrator: request.Name}).err
 }
 
-func (s *service) handleRevokeAdministrator(ctx context.Context, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.RevokeAdministratorResponse, error) {
+func (s *service) handleRevokeAdministrator(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RevokeAdministratorRequest) (*wire.RevokeAdministratorResponse, error) {
 	if err := validateName("administrator name", request.Name); err != nil {
 		return nil, err
 	}
 	if request.Name == peer.Name {
 		return nil, errcode.New(errcode.InvalidArgument, "administrator %q cannot revoke its own certificate", peer.Name)
 	}
-	if err := s.proposeAccessChange(ctx, peer, &wire.MemberCommand{RevokeAdministrator: request}); err != nil {
+	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{RevokeAdministrator: request}); err != nil {
 		return nil, err
 	}
 	// Administrators need no lease, so a server that has not answered may go on serving this one.

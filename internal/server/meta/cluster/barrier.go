@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
@@ -15,7 +16,7 @@ const barrierTimeout = timing.FailoverTimeout
 // commitBarriers returns once each command that any group's leader has proposed has applied or never will, except in
 // the shards that it returns.
 func (s *service) commitBarriers(ctx context.Context) (unconfirmedShards []uint32, err error) {
-	if err := s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err; err != nil {
+	if err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{RecordServiceTime: true}).err; err != nil {
 		return nil, err
 	}
 	callContext, cancel := context.WithTimeout(ctx, s.config.Router.ExtendTimeout(barrierTimeout))

@@ -109,7 +109,7 @@ func (current *leader) copyHeartbeats() (heartbeats map[string]heartbeat, servic
 }
 
 // updatePlacement commits the changes that modify makes to a copy of the map, if it returns true.
-func (s *service) updatePlacement(ctx context.Context, modify func(*wire.PlacementMap) (changed bool, err error)) error {
+func (s *service) updatePlacement(ctx context.Context, origin *rpc.Mutation, modify func(*wire.PlacementMap) (changed bool, err error)) error {
 	for {
 		previous, err := s.readPlacement(ctx)
 		if err != nil {
@@ -120,9 +120,9 @@ func (s *service) updatePlacement(ctx context.Context, modify func(*wire.Placeme
 		if changed, err := modify(next); err != nil {
 			return err
 		} else if !changed {
-			return s.recordMutation(ctx)
+			return s.recordMutation(ctx, origin)
 		}
-		err = s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: next}).err
+		err = s.proposeCommand(ctx, origin, &wire.ClusterCommand{SetPlacement: next}).err
 		if err == nil {
 			s.logServerChanges(previous, next)
 		}
@@ -143,7 +143,7 @@ func (s *service) logServerChanges(previous, next *wire.PlacementMap) {
 
 // maintainPlacement brings the map in line with the heartbeats, and ends and starts moves.
 func (s *service) maintainPlacement(ctx context.Context, current *leader) error {
-	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+	return s.updatePlacement(ctx, rpc.NoMutation, func(next *wire.PlacementMap) (bool, error) {
 		heartbeats, serviceTime := current.copyHeartbeats()
 		changed := current.trackRetirements(next)
 		changed = registerServers(next, heartbeats) || changed
@@ -240,16 +240,16 @@ func (current *leader) detectFailures(placementMap *wire.PlacementMap, heartbeat
 	return changed
 }
 
-func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wire.DrainServerRequest) (*wire.Empty, error) {
+func (s *service) handleDrainServer(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.DrainServerRequest) (*wire.Empty, error) {
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
 	if isMeta, err := s.isMetaServer(ctx, request.Name); err != nil {
 		return nil, err
 	} else if isMeta {
-		return &wire.Empty{}, s.drainMetaServer(ctx, request)
+		return &wire.Empty{}, s.drainMetaServer(ctx, origin, request)
 	}
-	err := s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+	err := s.updatePlacement(ctx, origin, func(next *wire.PlacementMap) (bool, error) {
 		index, found := placement.FindServer(next, request.Name)
 		if !found {
 			return false, errcode.New(errcode.NotFound, "storage server %q", request.Name)
@@ -273,7 +273,7 @@ func (s *service) handleDrainServer(ctx context.Context, _ rpc.Peer, request *wi
 		return true, nil
 	})
 	if err == nil && !request.Cancel {
-		err = s.evictIfDead(rpc.WithoutMutationID(ctx), request.Name) // The ID has been used, and a late copy evicts only a draining server.
+		err = s.evictIfDead(ctx, request.Name) // The ID has been used, and a late copy evicts only a draining server.
 	}
 	return &wire.Empty{}, err
 }
@@ -291,7 +291,7 @@ func (s *service) evictIfDead(ctx context.Context, name string) error {
 			return nil
 		}
 		isDown := false
-		err = s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+		err = s.updatePlacement(ctx, rpc.NoMutation, func(next *wire.PlacementMap) (bool, error) {
 			server := next.Servers[index]
 			isDown, server.Evicted = server.Down, server.Down && server.Draining
 			return server.Evicted, nil

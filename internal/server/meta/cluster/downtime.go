@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -50,7 +51,7 @@ func (s *service) recordDowntimes(ctx context.Context, current *leader) error {
 	if slices.Equal(seconds, current.recordedDowntimes) {
 		return nil
 	}
-	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetDowntimes: &wire.Downtimes{Seconds: seconds}}).err; err != nil {
+	if err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{SetDowntimes: &wire.Downtimes{Seconds: seconds}}).err; err != nil {
 		return err
 	}
 	current.recordedDowntimes = seconds

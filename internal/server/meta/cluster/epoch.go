@@ -36,7 +36,7 @@ func (s *service) handleStageGrants(ctx context.Context, peer rpc.Peer, request 
 				len(staged.Grant), len(staged.DeviceKey), maxKeyTextSize, ed25519.PublicKeySize)
 		}
 	}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{StageGrants: request})
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, rpc.NoMutation, peer, &wire.MemberCommand{StageGrants: request})
 }
 
 // epochChange is a decoded wire.StartEpochRequest.
@@ -155,7 +155,7 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	return nil
 }
 
-func (s *service) handleStartEpoch(ctx context.Context, peer rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
+func (s *service) handleStartEpoch(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
 	change, err := parseEpochChange(request)
 	if err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (s *service) handleStartEpoch(ctx context.Context, peer rpc.Peer, request *
 	if !chain.IsSignedBy(chain.KindRecord, request.Record, change.record.Signer) {
 		return nil, errcode.New(errcode.InvalidArgument, "the signature on keyring record %d is invalid", change.record.Epoch)
 	}
-	if err := s.proposeAccessChange(ctx, peer, &wire.MemberCommand{StartEpoch: request}); err != nil {
+	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{StartEpoch: request}); err != nil {
 		return nil, err
 	}
 	// This outlasts the request, whose client may not repeat it.

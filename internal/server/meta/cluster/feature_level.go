@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -84,7 +85,7 @@ func (s *service) raiseMetaFeatureLevel(ctx context.Context) {
 		if err != nil || level < format.MinFeatureLevel || gate.HasLevel(level) || s.retireRestoredKeys(ctx) != nil {
 			continue
 		}
-		err = s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+		err = s.updatePlacement(ctx, rpc.NoMutation, func(next *wire.PlacementMap) (bool, error) {
 			previous := next.MetaFeatureLevel
 			next.MetaFeatureLevel, next.FeatureLevel = level, max(next.FeatureLevel, format.MinFeatureLevel)
 			return level > previous, nil

@@ -108,12 +108,12 @@ func (s *service) issueCertificate(key []byte) (*wire.CertificateChain, error) {
 	return &wire.CertificateChain{Certificates: certificates}, err
 }
 
-func (s *service) handleCreateInvitation(ctx context.Context, peer rpc.Peer, request *wire.Invitation) (*wire.CertificateChain, error) {
+func (s *service) handleCreateInvitation(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.Invitation) (*wire.CertificateChain, error) {
 	if err := verifySignature(chain.KindOffer, request.Volume, request.Offer); err != nil {
 		return nil, err
 	}
 	command := &wire.MemberCommand{CreateInvitation: &wire.Invitation{Volume: request.Volume, Offer: request.Offer}}
-	if err := s.proposeMemberCommand(ctx, peer, command); err != nil {
+	if err := s.proposeMemberCommand(ctx, origin, peer, command); err != nil {
 		return nil, err
 	}
 	offer, _ := chain.DecodeApproval(request.Offer)
@@ -121,7 +121,7 @@ func (s *service) handleCreateInvitation(ctx context.Context, peer rpc.Peer, req
 	return s.issueCertificate(offer.DeviceKey)
 }
 
-func (s *service) handleRedeemInvitation(ctx context.Context, peer rpc.Peer, request *wire.RedeemInvitationRequest) (*wire.CertificateChain, error) {
+func (s *service) handleRedeemInvitation(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RedeemInvitationRequest) (*wire.CertificateChain, error) {
 	joining := request.Device
 	if err := cmp.Or(chain.ValidateName("member name", request.MemberName), chain.ValidateName("device name", joining.GetName())); err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func (s *service) handleRedeemInvitation(ctx context.Context, peer rpc.Peer, req
 		return nil
 	})
 	if err == nil {
-		err = s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{RedeemInvitation: redemption})
+		err = s.proposeMemberCommand(ctx, origin, peer, &wire.MemberCommand{RedeemInvitation: redemption})
 	}
 	if err != nil {
 		return nil, err
@@ -152,7 +152,7 @@ func (s *service) handleRedeemInvitation(ctx context.Context, peer rpc.Peer, req
 	return s.issueCertificate(joining.Key)
 }
 
-func (s *service) handleCancelInvitations(ctx context.Context, peer rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
+func (s *service) handleCancelInvitations(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, query *wire.InvitationQuery) (*wire.Empty, error) {
 	if err := chain.ValidateName("member name", query.MemberName); err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (s *service) handleCancelInvitations(ctx context.Context, peer rpc.Peer, qu
 		}
 	}
 	cancellation := &wire.InvitationQuery{Volume: query.Volume, MemberName: query.MemberName, DeviceKey: query.DeviceKey}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{CancelInvitations: cancellation})
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, origin, peer, &wire.MemberCommand{CancelInvitations: cancellation})
 }
 
 func (s *service) handleListInvitations(ctx context.Context, _ rpc.Peer, query *wire.InvitationQuery) (*wire.ListInvitationsResponse, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -115,5 +116,5 @@ func (s *service) createPlacement(ctx context.Context) error {
 	for range s.config.PlacementGroupCount {
 		placementMap.Groups = append(placementMap.Groups, &wire.PlacementGroup{})
 	}
-	return s.proposeCommand(ctx, &wire.ClusterCommand{SetPlacement: placementMap}).err
+	return s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{SetPlacement: placementMap}).err
 }

@@ -144,14 +144,14 @@ func applyReleaseHold(tx *auditWriter, request *wire.ReleaseHoldRequest) (*wire.
 	return info, nil
 }
 
-func (s *service) handlePlaceHold(ctx context.Context, peer rpc.Peer, request *wire.PlaceHoldRequest) (*wire.SnapshotInfo, error) {
+func (s *service) handlePlaceHold(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.PlaceHoldRequest) (*wire.SnapshotInfo, error) {
 	if err := validateName("reason", request.Reason); err != nil {
 		return nil, err
 	}
-	return s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_PlaceHold{PlaceHold: request}})
+	return s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_PlaceHold{PlaceHold: request}})
 }
 
-func (s *service) handleReleaseHold(ctx context.Context, peer rpc.Peer, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
+func (s *service) handleReleaseHold(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
 	request.IsMember = peer.IsMember
-	return s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_ReleaseHold{ReleaseHold: request}})
+	return s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_ReleaseHold{ReleaseHold: request}})
 }

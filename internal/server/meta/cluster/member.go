@@ -192,11 +192,11 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 	return nil
 }
 
-func (s *service) proposeMemberCommand(ctx context.Context, peer rpc.Peer, command *wire.MemberCommand) error {
-	return s.proposeCommand(ctx, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
+func (s *service) proposeMemberCommand(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, command *wire.MemberCommand) error {
+	return s.proposeCommand(ctx, origin, &wire.ClusterCommand{Member: command, Caller: peer.Name}).err
 }
 
-func (s *service) handleAddMembers(ctx context.Context, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
+func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.AddMembersRequest) (*wire.Empty, error) {
 	devices, err := parseMembers(request.Volume, request.Members)
 	for _, d := range devices {
 		err = cmp.Or(err, verifySignature(chain.KindApproval, request.Volume, d.member.Approval))
@@ -204,7 +204,7 @@ func (s *service) handleAddMembers(ctx context.Context, peer rpc.Peer, request *
 	if err != nil {
 		return nil, err
 	}
-	if err := s.proposeMemberCommand(ctx, peer, &wire.MemberCommand{AddMembers: request}); err != nil {
+	if err := s.proposeMemberCommand(ctx, origin, peer, &wire.MemberCommand{AddMembers: request}); err != nil {
 		return nil, err
 	}
 	for _, d := range devices {

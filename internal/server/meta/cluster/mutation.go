@@ -24,13 +24,13 @@ func (s *service) handleBeginMutation(ctx context.Context, _ rpc.Peer, _ *wire.E
 	})
 }
 
-// proposeEncoded replicates command. If ctx has a mutation ID, only the first command that succeeds with it applies,
+// proposeEncoded replicates command. If origin has a mutation ID, only the first command that succeeds with it applies,
 // and later ones return its result.
-func proposeEncoded(ctx context.Context, group *consensus.Group, command []byte) commandResult {
-	if id := rpc.GetMutationID(ctx); id != nil {
+func proposeEncoded(ctx context.Context, origin *rpc.Mutation, group *consensus.Group, command []byte) commandResult {
+	if id := origin.GetID(); id != nil {
 		command = slices.Concat([]byte{kindMutation}, id, command)
 	}
-	result, err := group.Propose(ctx, command)
+	result, err := group.ProposeMutation(ctx, origin, command)
 	if err != nil {
 		return commandResult{err: err}
 	}
@@ -38,11 +38,11 @@ func proposeEncoded(ctx context.Context, group *consensus.Group, command []byte)
 }
 
 // recordMutation ends a mutation that has nothing to change, so that a late copy of it cannot undo a later one.
-func (s *service) recordMutation(ctx context.Context) error {
-	if rpc.GetMutationID(ctx) == nil {
+func (s *service) recordMutation(ctx context.Context, origin *rpc.Mutation) error {
+	if origin.GetID() == nil {
 		return nil
 	}
-	return s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err
+	return s.proposeCommand(ctx, origin, &wire.ClusterCommand{RecordServiceTime: true}).err
 }
 
 func applyMutation(tx kv.Writer, entry consensus.Entry, encoded []byte) commandResult {

@@ -43,7 +43,7 @@ func storeQuotaShares(tx kv.Writer, shares *wire.QuotaShares) {
 
 // ProposeQuotaShares fails with Conflict unless the volume has the expected version and limit.
 func ProposeQuotaShares(ctx context.Context, group *consensus.Group, change *wire.QuotaSharesChange) error {
-	return proposeToGroup(ctx, group, &wire.ClusterCommand{ChangeQuotaShares: change}).err
+	return proposeToGroup(ctx, rpc.NoMutation, group, &wire.ClusterCommand{ChangeQuotaShares: change}).err
 }
 
 func applyQuotaShares(tx kv.Writer, change *wire.QuotaSharesChange) error {
@@ -56,8 +56,8 @@ func applyQuotaShares(tx kv.Writer, change *wire.QuotaSharesChange) error {
 	return nil
 }
 
-func (s *service) handleSetQuota(ctx context.Context, peer rpc.Peer, quota *wire.Quota) (*wire.Empty, error) {
-	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetQuota: quota}).err; err != nil {
+func (s *service) handleSetQuota(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, quota *wire.Quota) (*wire.Empty, error) {
+	if err := s.proposeCommand(ctx, origin, &wire.ClusterCommand{SetQuota: quota}).err; err != nil {
 		return nil, err
 	}
 	s.config.Logger.Info("quota set", "caller", peer.Name, "volume_id", quota.Volume, "limit_blocks", quota.LimitBlocks)

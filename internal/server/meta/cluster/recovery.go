@@ -86,7 +86,7 @@ func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer
 	if err := s.config.Router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{ShardRecovery: recovery}).err
+	return &wire.Empty{}, s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{ShardRecovery: recovery}).err
 }
 
 // VolumeFacts is what a shard's repair compares its own records of a volume with.

@@ -35,7 +35,7 @@ func (s *service) listRemovalJobs(reader kv.Reader) (jobs []snapshotJob) {
 
 // finishRemoval puts epoch in force at the gates, and ends the sessions of the devices that it removed.
 func (s *service) finishRemoval(ctx context.Context, volume uint64, epoch uint32) error {
-	ctx, cancel := context.WithTimeout(rpc.WithoutMutationID(ctx), removalTimeout)
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
 	if _, err := s.refreshGates(ctx); err != nil {
 		return err
@@ -51,7 +51,7 @@ func (s *service) finishRemoval(ctx context.Context, volume uint64, epoch uint32
 	if err != nil || pending == nil { // Only feature level 2 has the record and the command.
 		return err
 	}
-	return s.proposeMemberCommand(ctx, rpc.Peer{}, &wire.MemberCommand{FinishRemoval: &wire.AccessChange{Volume: volume, KeyEpoch: epoch}})
+	return s.proposeMemberCommand(ctx, rpc.NoMutation, rpc.Peer{}, &wire.MemberCommand{FinishRemoval: &wire.AccessChange{Volume: volume, KeyEpoch: epoch}})
 }
 
 func encodePendingRemovalKey(volume uint64, epoch uint32) []byte {

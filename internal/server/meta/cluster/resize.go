@@ -17,9 +17,9 @@ import (
 // of sessions wait for them from then on. Once they have caught up with the cluster group, the placement map
 // opens them: storage servers follow their change feeds, and clients create files in them.
 
-func (s *service) handleResizeMetadata(ctx context.Context, _ rpc.Peer, request *wire.ResizeMetadataRequest) (*wire.Empty, error) {
+func (s *service) handleResizeMetadata(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.ResizeMetadataRequest) (*wire.Empty, error) {
 	reports := s.queryMetaServers(ctx)
-	return &wire.Empty{}, s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+	return &wire.Empty{}, s.node.UpdateTopology(ctx, origin, func(next *wire.Topology) error {
 		if request.ReplicaCount != 0 {
 			if err := topology.CheckReplicaCount(request.ReplicaCount, len(topology.ListActiveServers(next))); err != nil {
 				return err
@@ -55,7 +55,7 @@ func (s *service) openAddedShards(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.StatusTimeout)
 	defer cancel()
-	return s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+	return s.updatePlacement(ctx, rpc.NoMutation, func(next *wire.PlacementMap) (bool, error) {
 		// A placement group that started to move before this map can finish without asking the new shards for their fences.
 		for _, group := range next.Groups {
 			required.PlacementEpoch = max(required.PlacementEpoch, group.Epoch)

@@ -38,13 +38,13 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 	return nil
 }
 
-func (s *service) handleRestoreVolume(ctx context.Context, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
+func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	result := proposeEncoded(ctx, s.group, append([]byte{kindRestore}, encoded...))
+	result := proposeEncoded(ctx, origin, s.group, append([]byte{kindRestore}, encoded...))
 	if request.Begin != "" && errors.Is(result.err, errcode.Exists) {
 		return s.checkFinishedRestore(ctx, request, result.err)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -34,7 +35,7 @@ func (s *service) retireRestoredKeys(ctx context.Context) error {
 		return nil
 	})
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = proposeEncoded(ctx, s.group, append([]byte{kindRestore}, wire.MustMarshal(&wire.RestoreRequest{Id: ids[index], RetireKey: true})...)).err
+		err = proposeEncoded(ctx, rpc.NoMutation, s.group, append([]byte{kindRestore}, wire.MustMarshal(&wire.RestoreRequest{Id: ids[index], RetireKey: true})...)).err
 	}
 	return err
 }

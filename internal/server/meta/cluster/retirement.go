@@ -53,16 +53,16 @@ func (current *leader) trackRetirements(placementMap *wire.PlacementMap) (change
 	return changed
 }
 
-func (s *service) handleRemoveServer(ctx context.Context, _ rpc.Peer, request *wire.RemoveServerRequest) (*wire.Empty, error) {
+func (s *service) handleRemoveServer(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.RemoveServerRequest) (*wire.Empty, error) {
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
 	if isMeta, err := s.isMetaServer(ctx, request.Name); err != nil {
 		return nil, err
 	} else if isMeta {
-		return &wire.Empty{}, s.removeMetaServer(ctx, request.Name)
+		return &wire.Empty{}, s.removeMetaServer(ctx, origin, request.Name)
 	}
-	return &wire.Empty{}, s.updatePlacement(ctx, func(next *wire.PlacementMap) (bool, error) {
+	return &wire.Empty{}, s.updatePlacement(ctx, origin, func(next *wire.PlacementMap) (bool, error) {
 		index, found := placement.FindServer(next, request.Name)
 		if !found {
 			return false, errcode.New(errcode.NotFound, "storage server %q", request.Name)

@@ -81,5 +81,5 @@ func (s *service) recordServiceTime(ctx context.Context) error {
 	if proposed := s.getProposedServiceTime(); err != nil || stored > 0 && proposed-stored < ServiceTimeResolution {
 		return err
 	}
-	return s.proposeCommand(ctx, &wire.ClusterCommand{RecordServiceTime: true}).err
+	return s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{RecordServiceTime: true}).err
 }

@@ -74,7 +74,7 @@ func applyEndSessions(tx kv.Writer, ids []uint64) {
 }
 
 func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
-	result := s.proposeCommand(ctx, &wire.ClusterCommand{OpenSession: &peer.Name})
+	result := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{OpenSession: &peer.Name})
 	if result.err != nil {
 		return nil, result.err
 	}
@@ -144,7 +144,7 @@ func (s *service) readSession(ctx context.Context, peer rpc.Peer, id uint64) (se
 
 // endSessions ends the sessions and then forgets their leases.
 func (s *service) endSessions(ctx context.Context, ids []uint64) error {
-	if err := s.proposeCommand(ctx, &wire.ClusterCommand{EndSessions: ids}).err; err != nil {
+	if err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{EndSessions: ids}).err; err != nil {
 		return err
 	}
 	if current := s.leader.Load(); current != nil {

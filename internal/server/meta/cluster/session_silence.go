@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -89,7 +90,7 @@ func (s *service) recordSilences(ctx context.Context, current *leader, renewed *
 		return nil
 	}
 	current.recordedSilences = nil
-	if err := s.proposeCommand(ctx, &wire.ClusterCommand{SetSessionSilences: command}).err; err != nil {
+	if err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{SetSessionSilences: command}).err; err != nil {
 		return errcode.New(errcode.Unavailable, "record session silences: %v", err)
 	}
 	current.recordedSilences = secondsByID

@@ -215,22 +215,19 @@ func (w *auditWriter) recordSnapshot(action wire.AuditEntry_Action, volume uint6
 	})
 }
 
-func (s *service) proposeSnapshotCommand(ctx context.Context, caller string, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
+func (s *service) proposeSnapshotCommand(ctx context.Context, origin *rpc.Mutation, caller string, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
 	if size := command.SizeVT(); size > 4*MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot request has %d bytes, limit %d", size, 4*MaxNameSize)
 	}
-	if command.GetBegin() != nil || command.GetDiscard() != 0 { // A creation takes effect with its publication.
-		ctx = rpc.WithoutMutationID(ctx)
-	}
-	result := s.proposeCommand(ctx, &wire.ClusterCommand{Snapshot: command, Caller: caller})
+	result := s.proposeCommand(ctx, origin, &wire.ClusterCommand{Snapshot: command, Caller: caller})
 	if id := command.GetPublish(); id != 0 && result.err == nil && result.snapshot.GetId() != id { // Another copy has published its cut.
 		_ = s.proposeDiscard(ctx, id) // Otherwise it is discarded after creationTimeout.
 	}
 	return result.snapshot, result.err
 }
 
-func (s *service) handleDeleteSnapshot(ctx context.Context, peer rpc.Peer, reference *wire.SnapshotReference) (*wire.Empty, error) {
-	_, err := s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Delete{Delete: reference}})
+func (s *service) handleDeleteSnapshot(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, reference *wire.SnapshotReference) (*wire.Empty, error) {
+	_, err := s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Delete{Delete: reference}})
 	return &wire.Empty{}, err
 }
 

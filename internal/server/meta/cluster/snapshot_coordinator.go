@@ -33,9 +33,9 @@ const (
 	creationLockCount = 64
 )
 
-func (s *service) handleCreateSnapshot(ctx context.Context, peer rpc.Peer, request *wire.CreateSnapshotRequest) (*wire.SnapshotInfo, error) {
+func (s *service) handleCreateSnapshot(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.CreateSnapshotRequest) (*wire.SnapshotInfo, error) {
 	if request.Session != 0 {
-		return s.createSnapshot(ctx, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Token: request.Token}, Session: request.Session})
+		return s.createSnapshot(ctx, origin, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Token: request.Token}, Session: request.Session})
 	}
 	if err := validateName("snapshot name", request.Name); err != nil {
 		return nil, err
@@ -43,11 +43,11 @@ func (s *service) handleCreateSnapshot(ctx context.Context, peer rpc.Peer, reque
 	if strings.ContainsAny(request.Name, ":/") || request.Name[0] == '.' {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot name %q contains ':' or '/', or starts with '.'", request.Name)
 	}
-	return s.createSnapshot(ctx, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Name: request.Name, Token: request.Token}})
+	return s.createSnapshot(ctx, origin, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Name: request.Name, Token: request.Token}})
 }
 
 // createSnapshot makes one attempt. If that fails with a transient error, the caller makes the next.
-func (s *service) createSnapshot(ctx context.Context, caller string, pending *wire.PendingSnapshot) (*wire.SnapshotInfo, error) {
+func (s *service) createSnapshot(ctx context.Context, origin *rpc.Mutation, caller string, pending *wire.PendingSnapshot) (*wire.SnapshotInfo, error) {
 	volume := pending.Volume
 	lockCtx, cancelLockWait := context.WithTimeout(ctx, creationAttemptTimeout)
 	defer cancelLockWait()
@@ -62,7 +62,8 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	defer cancel()
 	shardCount := s.config.Router.GetShardCount()
 	pending.Info.ShardCount = shardCount
-	info, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
+	// A creation takes effect with its publication.
+	info, err := s.proposeSnapshotCommand(ctx, rpc.NoMutation, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Begin{Begin: pending}})
 	var freezeTimeNs int64
 	if err == nil {
 		s.activeSnapshotIDs[volume%creationLockCount].Store(info.Id)
@@ -71,7 +72,7 @@ func (s *service) createSnapshot(ctx context.Context, caller string, pending *wi
 	}
 	if err == nil && pending.Session == 0 {
 		command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Publish{Publish: info.Id}, FreezeTimeNs: freezeTimeNs}
-		info, err = s.proposeSnapshotCommand(ctx, caller, command)
+		info, err = s.proposeSnapshotCommand(ctx, origin, caller, command)
 	} else if err == nil {
 		info.TimeNs = freezeTimeNs
 	}
@@ -111,7 +112,7 @@ func (s *service) cutSnapshot(ctx context.Context, volume, id uint64, shardCount
 }
 
 func (s *service) proposeDiscard(ctx context.Context, id uint64) error {
-	_, err := s.proposeSnapshotCommand(ctx, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Discard{Discard: id}})
+	_, err := s.proposeSnapshotCommand(ctx, rpc.NoMutation, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Discard{Discard: id}})
 	return err
 }
 
@@ -185,7 +186,7 @@ func (s *service) dropBatch(ctx context.Context, pending *wire.PendingSnapshot) 
 	defer cancel()
 	more, err := s.stepShards(ctx, pending.Volume, pending.Info.Id, wire.SnapshotStep_DROP)
 	if err == nil && !more {
-		_, err = s.proposeSnapshotCommand(ctx, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Forget{Forget: pending.Info.Id}})
+		_, err = s.proposeSnapshotCommand(ctx, rpc.NoMutation, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Forget{Forget: pending.Info.Id}})
 	}
 	return err
 }

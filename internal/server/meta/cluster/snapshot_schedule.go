@@ -144,11 +144,11 @@ func countAgedSnapshots(infos []*wire.SnapshotInfo, schedule *wire.SnapshotSched
 	return 0
 }
 
-func (s *service) handleSetSnapshotSchedule(ctx context.Context, peer rpc.Peer, schedule *wire.SnapshotSchedule) (*wire.Empty, error) {
+func (s *service) handleSetSnapshotSchedule(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, schedule *wire.SnapshotSchedule) (*wire.Empty, error) {
 	if schedule.IntervalSeconds < minIntervalSeconds || schedule.IntervalSeconds%60 != 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "interval is %d s, expected a positive number of minutes", schedule.IntervalSeconds)
 	}
-	_, err := s.proposeSnapshotCommand(ctx, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_SetSchedule{SetSchedule: schedule}})
+	_, err := s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_SetSchedule{SetSchedule: schedule}})
 	return &wire.Empty{}, err
 }
 
@@ -190,7 +190,7 @@ func (s *service) newCreationJob(schedule *wire.SnapshotSchedule, now time.Time)
 	interval := strings.Replace(strings.TrimSuffix((time.Duration(schedule.IntervalSeconds)*time.Second).String(), "0s"), "h0m", "h", 1)
 	info := &wire.SnapshotInfo{Name: now.UTC().Format("2006-01-02T150405Z-") + interval, Token: rand.Uint64(), IntervalSeconds: schedule.IntervalSeconds}
 	return func(ctx context.Context) error {
-		_, err := s.createSnapshot(ctx, "", &wire.PendingSnapshot{Volume: schedule.Volume, Info: info})
+		_, err := s.createSnapshot(ctx, rpc.NoMutation, "", &wire.PendingSnapshot{Volume: schedule.Volume, Info: info})
 		return err
 	}
 }

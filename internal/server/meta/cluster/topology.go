@@ -48,7 +48,7 @@ func (s *service) maintainTopology(ctx context.Context) {
 			}
 			loadReports, loadTime = reports, time.Now()
 		}
-		err := s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+		err := s.node.UpdateTopology(ctx, rpc.NoMutation, func(next *wire.Topology) error {
 			if topology.Advance(next, reports); requestRates != nil {
 				topology.BalanceLeaders(next, reports, requestRates)
 			}
@@ -60,11 +60,11 @@ func (s *service) maintainTopology(ctx context.Context) {
 	}
 }
 
-func (s *service) handleAddMetaServer(ctx context.Context, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
+func (s *service) handleAddMetaServer(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.MetaMember) (*wire.Empty, error) {
 	if err := validateName("server name", request.Name); err != nil {
 		return nil, err
 	}
-	err := s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+	err := s.node.UpdateTopology(ctx, origin, func(next *wire.Topology) error {
 		added := &wire.MetaMember{Name: request.Name, Address: request.Address}
 		if existing := topology.FindMember(next, added.Name); existing != nil && !existing.Draining && existing.Address == added.Address && added.Address != "" {
 			return nil
@@ -88,8 +88,8 @@ func (s *service) isMetaServer(ctx context.Context, name string) (isMeta bool, e
 	return topology.FindMember(s.node.GetTopology(), name) != nil, err
 }
 
-func (s *service) drainMetaServer(ctx context.Context, request *wire.DrainServerRequest) error {
-	return s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+func (s *service) drainMetaServer(ctx context.Context, origin *rpc.Mutation, request *wire.DrainServerRequest) error {
+	return s.node.UpdateTopology(ctx, origin, func(next *wire.Topology) error {
 		member, size := topology.FindMember(next, request.Name), topology.GetGroupSize(next)
 		if member.Removed {
 			return errcode.New(errcode.NotFound, "metadata server %q was removed", request.Name)
@@ -102,11 +102,11 @@ func (s *service) drainMetaServer(ctx context.Context, request *wire.DrainServer
 	})
 }
 
-func (s *service) removeMetaServer(ctx context.Context, name string) error {
+func (s *service) removeMetaServer(ctx context.Context, origin *rpc.Mutation, name string) error {
 	if s.queryMetaServers(ctx)[name] != nil {
 		return errcode.New(errcode.Conflict, "metadata server %q is running; drain it and stop it first", name)
 	}
-	return s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+	return s.node.UpdateTopology(ctx, origin, func(next *wire.Topology) error {
 		member := topology.FindMember(next, name)
 		if count := len(topology.ListHeldGroups(next, name)); count > 0 || !member.Draining {
 			return errcode.New(errcode.Conflict, "metadata server %q holds %d Raft groups and is not drained; drain it first", name, count)
@@ -116,8 +116,8 @@ func (s *service) removeMetaServer(ctx context.Context, name string) error {
 	})
 }
 
-func (s *service) handleMoveShard(ctx context.Context, _ rpc.Peer, request *wire.MoveShardRequest) (*wire.Empty, error) {
-	return &wire.Empty{}, s.node.UpdateTopology(ctx, func(next *wire.Topology) error {
+func (s *service) handleMoveShard(ctx context.Context, origin *rpc.Mutation, _ rpc.Peer, request *wire.MoveShardRequest) (*wire.Empty, error) {
+	return &wire.Empty{}, s.node.UpdateTopology(ctx, origin, func(next *wire.Topology) error {
 		if uint64(request.Shard) >= uint64(len(next.Groups)) {
 			return errcode.New(errcode.NotFound, "shard is %d, expected at most %d", request.Shard, len(next.Groups)-1)
 		}

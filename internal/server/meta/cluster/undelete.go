@@ -94,19 +94,19 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 	return nil
 }
 
-func (s *service) handleEndDeletion(ctx context.Context, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {
+func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {
 	isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume)
 	switch {
 	case err == nil && !isPurged:
-		err = s.proposeEndDeletion(ctx, peer.Name, request)
+		err = s.proposeEndDeletion(ctx, origin, peer.Name, request)
 	case err == nil && !request.Purge:
 		err = errcode.New(errcode.NotFound, "volume %016x was purged", request.Volume)
 	}
 	return &wire.Empty{}, err
 }
 
-func (s *service) proposeEndDeletion(ctx context.Context, caller string, request *wire.EndDeletionRequest) error {
-	_, err := s.proposeSnapshotCommand(ctx, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_EndDeletion{EndDeletion: request}})
+func (s *service) proposeEndDeletion(ctx context.Context, origin *rpc.Mutation, caller string, request *wire.EndDeletionRequest) error {
+	_, err := s.proposeSnapshotCommand(ctx, origin, caller, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_EndDeletion{EndDeletion: request}})
 	return err
 }
 
@@ -133,7 +133,7 @@ func (s *purger) listJobs(reader kv.Reader) (jobs []snapshotJob) {
 		}
 		// A recovery may have lost an undeletion.
 		if !needsPrivateEpochs(reader, findVolume(reader, request.Volume).GetName()) {
-			jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, "", request) })
+			jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, rpc.NoMutation, "", request) })
 		}
 		return len(jobs) < maxSnapshotJobs
 	})

@@ -166,11 +166,11 @@ func retireVolumeID(tx kv.Writer, id uint64) {
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }
 
-func (s *service) handleCreateVolume(ctx context.Context, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
+func (s *service) handleCreateVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeCommand(ctx, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
+	return &wire.Empty{}, s.proposeCommand(ctx, origin, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
 
 // authorizeDeletion replaces the gate's check of the role, because a resent request finds the volume deleted.
@@ -186,11 +186,11 @@ func (s *service) authorizeDeletion(ctx context.Context, peer rpc.Peer, volume u
 	return isPurged, err
 }
 
-func (s *service) handleDeleteVolume(ctx context.Context, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
+func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.DeleteVolumeRequest) (*wire.Empty, error) {
 	if isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume); err != nil || isPurged && peer.IsMember {
 		return &wire.Empty{}, err
 	}
-	return s.proposeAndEnforce(ctx, peer, &wire.MemberCommand{DeleteVolume: request})
+	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request})
 }
 
 // handleGetVolume does not tell a device whether a volume exists unless it is a member.
