@@ -24,6 +24,9 @@ const defaultTimeout = 30 * time.Second
 type application struct {
 	configPath string
 	timeout    time.Duration
+	// These belong to the goroutine of the command. See partial_effect.go.
+	effectSources     []func() bool
+	hasRecordedEffect bool
 	// connector is the application itself, except in tests with a simulated cluster.
 	connector interface {
 		connect(context.Context) (*connection, error)
@@ -63,13 +66,22 @@ type connection struct {
 // withConnection adapts a command body that needs a connection.
 func (app *application) withConnection(run func(*cobra.Command, *connection, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		c, err := app.connector.connect(command.Context())
+		c, err := app.openConnection(command.Context())
 		if err != nil {
 			return err
 		}
 		defer c.Close()
 		return run(command, c, arguments)
 	}
+}
+
+// openConnection returns a connection whose mutations of the cluster count as effects of the command.
+func (app *application) openConnection(ctx context.Context) (*connection, error) {
+	c, err := app.connector.connect(ctx)
+	if err == nil {
+		app.trackEffects(c.Meta().HasMutated)
+	}
+	return c, err
 }
 
 func (app *application) connect(ctx context.Context) (*connection, error) {

@@ -175,7 +175,7 @@ of the storage servers must run. Afterwards, run 'blindfs fsck', and 'blindfs ba
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
 			defer cancel()
-			return deployment.ForceRejoin(ctx, pool, addresses, request.LostMembers, request.LostStorageServers, request.LostShards...)
+			return deployment.ForceRejoin(ctx, pool, app.recordEffect, addresses, request.LostMembers, request.LostStorageServers, request.LostShards...)
 		},
 	}
 	command.Flags().StringSliceVar(&request.LostMembers, "lost", nil, "`names` of the lost metadata servers")

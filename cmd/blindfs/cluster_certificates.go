@@ -51,6 +51,7 @@ func (app *application) withIssuer(command *cobra.Command, summaryFormat string,
 		if err != nil {
 			return err
 		}
+		app.trackEffects(issuer.HasEffect)
 		defer issuer.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), (&connection{config: clientConfig}).getTimeout())
 		defer cancel()

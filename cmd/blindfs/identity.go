@@ -39,6 +39,7 @@ needs for 'member approve'. With an existing configuration, its identity joins o
 			options.DeviceName, options.Timeout = cmp.Or(options.DeviceName, hostName, "device"), cmp.Or(max(app.timeout, 0), defaultTimeout)
 			identity, err := config.Join(command.Context(), path, invitation, options)
 			if err == nil {
+				app.recordEffect()
 				_, err = fmt.Fprintf(command.OutOrStdout(), "Joined volume %q as %q. To be approved, give the administrator this fingerprint:\n%v\n",
 					invitation.VolumeName, invitation.MemberName, identity.Fingerprint())
 			}

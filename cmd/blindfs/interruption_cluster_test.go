@@ -91,10 +91,9 @@ func TestInterruptedForceRejoinReportsItsEffect(t *testing.T) {
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
 			defer cancel()
-			ctx, getEffect := metaclient.TrackEffects(ctx)
-			err = deployment.ForceRejoin(ctx, pool, cluster.GetMetaAddresses(), []string{"meta2", "meta3"}, nil)
+			err = deployment.ForceRejoin(ctx, pool, func() { hasEffect = true }, cluster.GetMetaAddresses(), []string{"meta2", "meta3"}, nil)
 			time.Sleep(30 * time.Second)
-			return getEffect(), err
+			return hasEffect, err
 		}
 		isServing := func() bool {
 			pool := rpc.NewPool(cluster.NewClientConfig("observer").Network)

@@ -50,6 +50,7 @@ interrupted, run it again.`,
 			if c.Client, err = client.Dial(command.Context(), c.config); err != nil {
 				return err
 			}
+			app.trackEffects(c.Meta().HasMutated)
 			defer c.Close()
 			var failures []error
 			recoveredCount := 0

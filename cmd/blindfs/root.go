@@ -55,7 +55,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Members", newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))
 	app.addPathCompletion(root)
-	reportPartialEffects(root)
+	app.reportPartialEffects(root)
 	return root
 }
 

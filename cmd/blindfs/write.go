@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 )
 
 // writeChunkSize is the most input that write buffers, and so the most that it writes atomically.
@@ -36,7 +35,7 @@ the file reads as zeros. Each 64 MiB of input is written atomically.`,
 					if err != nil || byteCount < writeChunkSize {
 						return err
 					}
-					metaclient.RecordEffect(command.Context())
+					app.recordEffect()
 					file = file.IgnoreName() // The other chunks follow the first, wherever its file goes.
 					byteCount, err = readChunk(input, buffer)
 				}

@@ -11,7 +11,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -87,7 +86,6 @@ func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.Snapsho
 	if b.sessionID, err = b.client.GetSessionID(ctx); err != nil {
 		return nil, err
 	}
-	ctx, _ = metaclient.TrackEffects(ctx) // The snapshot ends with the session, so it is no effect for the caller.
 	return session.CallCluster(ctx, b.client.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
 }
 

@@ -7,14 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // ForceRejoin makes the metadata servers at addresses continue without lostMembers. It first lets each of them check the
 // request and reserve a recovery number, which lostStorageServers need not record. Only lostShards may restart empty.
-func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
+// It calls recordEffect before the first request that can change a server.
+func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
 	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, LostShards: lostShards, PrepareOnly: true}
 	for _, address := range addresses {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})
@@ -33,6 +33,7 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, addresses, lostMembers, lo
 		return err
 	}
 	request.PrepareOnly, request.RecoveryNumber = false, number
+	recordEffect()
 	_, err = sendForceRejoin(ctx, pool, addresses, request)
 	return err
 }
@@ -46,9 +47,6 @@ func sendForceRejoin(ctx context.Context, pool *rpc.Pool, addresses []string, re
 	numbers := make([]uint32, len(addresses))
 	for index, address := range addresses {
 		calls.Go(func() error {
-			if !request.PrepareOnly {
-				metaclient.RecordEffect(ctx) // A request without a reply can have applied.
-			}
 			response, err := wire.ForceRejoin.Call(ctx, pool, address, request)
 			if err != nil {
 				return fmt.Errorf("server %s: %w", address, err)

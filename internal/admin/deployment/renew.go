@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -28,7 +29,11 @@ type Issuer struct {
 	credentials   *pki.Store
 	pool          *rpc.Pool
 	metaAddresses []string
+	hasEffect     atomic.Bool
 }
+
+// HasEffect reports whether a call may have changed a certificate or a revocation.
+func (i *Issuer) HasEffect() bool { return i.hasEffect.Load() }
 
 // Outcome is the result of a change on one server.
 type Outcome struct {
@@ -56,7 +61,7 @@ func OpenIssuer(directory string, credentials *pki.Store, metaAddresses []string
 	if err != nil {
 		return nil, err
 	}
-	return &Issuer{directory, authority, credentials, rpc.NewPool(credentials.GetNetwork()), metaAddresses}, nil
+	return &Issuer{directory: directory, authority: authority, credentials: credentials, pool: rpc.NewPool(credentials.GetNetwork()), metaAddresses: metaAddresses}, nil
 }
 
 // Close closes the connections.
@@ -78,7 +83,7 @@ func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, erro
 	if err := errors.Join(pki.SaveRevocations(getAuthorityCertificatePath(i.directory), revocations), i.credentials.AddRevocations(revocations)); err != nil {
 		return nil, err
 	}
-	metaclient.RecordEffect(ctx) // Any later command of the issuer delivers the saved revocation.
+	i.hasEffect.Store(true) // Any later command of the issuer delivers the saved revocation.
 	return i.updateServers(ctx, server.Name, func(t target) error {
 		_, err := i.syncServer(ctx, t, nil)
 		return err
@@ -100,7 +105,7 @@ func (i *Issuer) RenewCertificates(ctx context.Context) ([]Outcome, error) {
 		if err != nil {
 			return err
 		}
-		metaclient.RecordEffect(ctx)
+		i.hasEffect.Store(true)
 		if current, err = i.syncServer(ctx, t, renewed); err != nil {
 			return err
 		}

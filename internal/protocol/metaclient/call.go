@@ -71,8 +71,8 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	}
 	err := r.Run(ctx, c.driver, r)
 	if method.IsMutation() {
-		if err = r.copies.classifyMutationError(err); err == nil {
-			RecordEffect(ctx)
+		if err = r.copies.classifyMutationError(err); err == nil && !endsWithSession(request) {
+			c.hasMutated.Store(true)
 		}
 	}
 	response, _ := r.response.(*Response)

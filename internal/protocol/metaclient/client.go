@@ -36,6 +36,7 @@ type Client struct {
 	driver *hedge.Driver
 	// ownAddress is empty unless the caller is a metadata server.
 	ownAddress string
+	hasMutated atomic.Bool
 
 	mutex sync.RWMutex
 	// addresses is replaced, never modified.

@@ -17,3 +17,12 @@ func (c *Client) beginMutation(ctx context.Context) ([]byte, error) {
 	}
 	return response.GetMutationId(), err
 }
+
+// HasMutated reports whether a mutation with a lasting effect has succeeded through c.
+func (c *Client) HasMutated() bool { return c.hasMutated.Load() }
+
+// endsWithSession reports whether request creates a temporary snapshot.
+func endsWithSession(request any) bool {
+	creation, _ := request.(*wire.CreateSnapshotRequest)
+	return creation.GetSession() != 0
+}

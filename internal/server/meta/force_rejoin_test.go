@@ -43,7 +43,7 @@ func (s *recoveryScenario) runForceRejoinCommand(running, lost []*simcluster.Nod
 		addresses = append(addresses, node.GetAddress())
 	}
 	defer time.Sleep(30 * time.Second)
-	return deployment.ForceRejoin(s.Context(), pool, addresses, listNodeNames(lost), listNodeNames(lostStorage))
+	return deployment.ForceRejoin(s.Context(), pool, func() {}, addresses, listNodeNames(lost), listNodeNames(lostStorage))
 }
 
 func getConsensusStatus(node *simcluster.Node) *wire.ConsensusStatus {
@@ -165,7 +165,7 @@ func TestForceRejoinOfManyServersWithSilentStorageServer(t *testing.T) {
 		defer pool.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		require.NoError(t, deployment.ForceRejoin(ctx, pool, cluster.GetMetaAddresses()[:8], []string{cluster.Meta[8].Name}, nil))
+		require.NoError(t, deployment.ForceRejoin(ctx, pool, func() {}, cluster.GetMetaAddresses()[:8], []string{cluster.Meta[8].Name}, nil))
 	})
 }
 
@@ -252,7 +252,7 @@ func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
 			require.Contains(t, getConsensusStatus(lost[0]).RejoinBlocker, "shards [1]")
 
 			if isDeclared {
-				require.NoError(t, deployment.ForceRejoin(t.Context(), s.admin.Pool(), cluster.GetMetaAddresses(), names, nil, 1))
+				require.NoError(t, deployment.ForceRejoin(t.Context(), s.admin.Pool(), func() {}, cluster.GetMetaAddresses(), names, nil, 1))
 				time.Sleep(30 * time.Second)
 				clear(s.files)
 			} else {
