@@ -26,12 +26,19 @@ import (
 	"github.com/blindfs/blindfs/internal/client/config"
 )
 
-const logTailSize = 4 << 10
+const (
+	logTailSize = 4 << 10
+	// executableVariable names a binary to use instead of building one, on a machine without Go.
+	executableVariable = "BLINDFS_TEST_EXECUTABLE"
+)
 
 // buildDirectory holds the binary while Run is active.
 var buildDirectory string
 
 var buildOnce = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call devclustertest.Run")
 	}
