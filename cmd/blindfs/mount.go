@@ -24,7 +24,7 @@ By default, every write is durable when it returns and visible on all mounts at 
 unreachable, calls block. With --timeout or a configured timeout, they fail with EIO after that time.
 
 The mount reads the size and flags of each call from its caller. If it may not trace callers, as for a user other than
-root under Yama, it does not start: use the unit blindfs-mount@USER, or --allow-untraced.`,
+root under Yama, it does not start, and prints the command that does. The unit blindfs-mount@USER has that right too.`,
 		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --write-back ~/work",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -40,7 +40,6 @@ root under Yama, it does not start: use the unit blindfs-mount@USER, or --allow-
 	}
 	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
-	command.Flags().BoolVar(&options.AllowUntraced, "allow-untraced", false, "serve callers that the mount may not trace, although their large calls are not atomic and a write can get EINTR")
 	command.Flags().Func("owner", "show every file as owned by this `UID:GID`, for machines whose users have different IDs", func(text string) (err error) {
 		options.Owner, err = mount.ParseOwner(text)
 		return err

@@ -57,14 +57,22 @@ func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (in
 	return result.byteCount, err
 }
 
-// ReadWithGeneration is like ReadAtFinalOffsets, and also returns the plaintext generation of the data,
-// or 0 if that is unknown or buffered changes apply, and the file's size. It is for a program's own reads, whose number Close pads.
-func (f *File) ReadWithGeneration(ctx context.Context, destination []byte, offset int64) (byteCount int, plaintextGeneration uint64, size int64, err error) {
+// ReadResult describes the data of a read.
+type ReadResult struct {
+	ByteCount int
+	// PlaintextGeneration is 0 if it is unknown, or if buffered changes apply.
+	PlaintextGeneration uint64
+	// Committed is the state before the buffered changes.
+	Committed content.Info
+}
+
+// ReadWithResult is like ReadAtFinalOffsets. It is for a program's own reads, whose number Close pads.
+func (f *File) ReadWithResult(ctx context.Context, destination []byte, offset int64) (ReadResult, error) {
 	result, err := f.readAtFinalOffsets(ctx, destination, offset)
 	if err == nil {
 		f.endReads.RecordRead(offset, len(destination), result.byteCount)
 	}
-	return result.byteCount, result.plaintextGeneration, result.size, err
+	return ReadResult{result.byteCount, result.plaintextGeneration, result.committed}, err
 }
 
 type readResult struct {
@@ -72,10 +80,11 @@ type readResult struct {
 	plaintextGeneration, committedBlockCount uint64
 	size                                     int64
 	hasMovableAppend                         bool
+	committed                                content.Info
 }
 
 func newReadResult(byteCount int, info content.Info) readResult {
-	return readResult{byteCount: byteCount, plaintextGeneration: info.GetPlaintextGeneration(), committedBlockCount: info.BlockCount, size: info.Size}
+	return readResult{byteCount: byteCount, plaintextGeneration: info.GetPlaintextGeneration(), committedBlockCount: info.BlockCount, size: info.Size, committed: info}
 }
 
 func (f *File) readWithChanges(ctx context.Context, destination []byte, offset int64) (readResult, error) {
@@ -92,7 +101,7 @@ func (f *File) readWithChanges(ctx context.Context, destination []byte, offset i
 	clear(destination[byteCount:])
 	size := pending.batch.Overlay(destination, offset, info.Size)
 	byteCount = int(min(max(size-offset, 0), int64(len(destination))))
-	return readResult{byteCount: byteCount, committedBlockCount: info.BlockCount, size: size, hasMovableAppend: pending.batch.HasMovableAppend()}, nil
+	return readResult{byteCount: byteCount, committedBlockCount: info.BlockCount, size: size, hasMovableAppend: pending.batch.HasMovableAppend(), committed: info}, nil
 }
 
 // HasBeenRead reports whether a read of f has started.

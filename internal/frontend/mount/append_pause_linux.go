@@ -29,11 +29,11 @@ type appendPause struct {
 // readAndCatchUp is readDirect.
 func (f *fileSystem) readAndCatchUp(ctx context.Context, file *node, in *fuse.ReadIn, buffer []byte) (int, error) {
 	if !f.options.WriteBack {
-		return f.readDirect(ctx, file, in, buffer)
+		return f.readDirect(ctx, in, buffer)
 	}
 	opened := f.handles.get(in.Fh)
 	file.setPauseTimeout(opened, pausedReadTimeout)
-	byteCount, err := f.readDirect(ctx, file, in, buffer)
+	byteCount, err := f.readDirect(ctx, in, buffer)
 	switch count := opened.chasingReadCount.Add(1); {
 	case byteCount == 0 || byteCount == len(buffer) || count >= maxChasingReads+maxPausedReads:
 		opened.chasingReadCount.Store(0)

@@ -103,6 +103,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if isCapped && !hasHandle {
 				return errOutdatedSize // stat must not exceed the kernel's size, which limits copies and stores.
 			}
+			n.reportedGeneration.Store(info.PlaintextGeneration)
 			if err = f.applyPermissions(ctx, n, in.Pid, isDropped); err == nil && hasHandle {
 				err = f.prepareSeekToEnd(ctx, n, origin, out.Size)
 			}
@@ -114,9 +115,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		n.kernel.recordExclusiveLock()
-		n.lastAppend.Store(nil) // An append holds the same lock until it returns.
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
-		isAnnounced := n.hasLostCapability.Swap(false) && n.kernel.capabilityRemoval.Load().precedesRequestOf(in.Pid)
+		isAnnounced := n.hasLostCapability.Swap(false) && n.kernel.capabilityRemoverID.Load() == in.Pid
 		if isAnnounced {
 			n.kernel.takeAnnouncement(in.Pid) // A truncate asks twice.
 		}
@@ -125,6 +125,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
 			}
 		}()
+		if isTruncate {
+			if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
+				return err
+			}
+		}
 		change := decodeChange(in)
 		if err := f.recheckAttributeChange(n, in, change); err != nil {
 			return err
@@ -170,7 +175,6 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
-	releaseEndLease(n.endLease.Swap(nil))
 	defer n.holdReadsDuringTruncate()()
 	if handle, ok := in.GetFh(); ok {
 		if err := f.checkCopies(f.handles.get(handle), in.Pid); err != nil {
@@ -194,7 +198,7 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	err := f.volume.Truncate(f.withLastLookupCheck(ctx, in.Pid, n), n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {
 		f.synchronizeFile(original)
-		_, _ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.
+		_ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.
 	}
 	return err
 }

@@ -21,7 +21,7 @@ func TestUntracedLookupOfRenamedTarget(t *testing.T) {
 		t.Skip("only root can drop a capability from the bounding set")
 	}
 	cluster := startCluster(t)
-	untraced := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace"})
+	untraced := startUntracedMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: untraced.path}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -13,7 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 )
 
-// Each call starts at a stale size above 4 GiB, where an untraced one gets EINTR, and the kernel splits it.
+// Each call starts at a stale size above 4 GiB, where an untraced one gets ESTALE, and the kernel splits it.
 func TestWritesOf32BitProgramAreTraced(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)

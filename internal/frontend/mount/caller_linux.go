@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -128,20 +127,6 @@ func readArray[T any](threadID uint32, address uintptr, count uint64) []T {
 		return nil
 	}
 	return elements
-}
-
-// readOffset returns the file offset at which the call starts, if it has buffers and does not append.
-func (c systemCall) readOffset(threadID uint32) (offset uint64, ok bool) {
-	const currentOffset = math.MaxUint64 // -1, as in preadv2(2)
-	switch c.number {
-	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if c.arguments[3] != currentOffset {
-			return c.arguments[3], true
-		}
-	}
-	// The kernel advances the descriptor's offset only when the call returns.
-	_, err := fmt.Sscanf(readDescriptorInfo(threadID, uint32(c.arguments[0])), "pos: %d", &offset)
-	return offset, err == nil
 }
 
 // readDescriptorInfo returns /proc/THREAD/fdinfo/DESCRIPTOR, or the empty string.

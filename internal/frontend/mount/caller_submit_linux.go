@@ -6,13 +6,9 @@ package mount
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // controlBlock is struct iocb on a little-endian machine.
@@ -31,17 +27,6 @@ var (
 	submittedWrites = map[uint16]uint64{1: unix.SYS_PWRITE64, 8: unix.SYS_PWRITEV}
 )
 
-// dataRequest describes a direct READ or WRITE.
-type dataRequest struct {
-	file           format.FileID
-	threadID, size uint32
-	offset         uint64
-	// openFlags is 0 for a READ.
-	openFlags uint32
-	// submittedCalls is submittedReads or submittedWrites.
-	submittedCalls map[uint16]uint64
-}
-
 // waitForCall is waitForDataCall, but returns the request's own operation of an io_submit, if that is certain.
 func (r dataRequest) waitForCall(ctx context.Context) (systemCall, bool) {
 	call, ok := waitForDataCall(ctx, r.threadID)
@@ -49,7 +34,7 @@ func (r dataRequest) waitForCall(ctx context.Context) (systemCall, bool) {
 		return call, ok
 	}
 	operations := r.readOperations(call)
-	if slices.ContainsFunc(operations, func(c systemCall) bool { return writeCall(c).isAppend(r.openFlags) }) {
+	if slices.ContainsFunc(operations, func(c systemCall) bool { return c.hasAppendFlag(r.openFlags) }) {
 		if len(operations) == 1 { // An append can have any offset.
 			call = operations[0]
 		}
@@ -90,25 +75,18 @@ func (r dataRequest) readOperations(submit systemCall) (operations []systemCall)
 	if !readMemory(r.threadID, sources, unsafe.Slice((*byte)(unsafe.Pointer(&blocks[0])), len(blocks)*blockSize)) {
 		return nil
 	}
-	isOtherFile := map[uint32]bool{}
+	submittedCalls, isOtherFile := submittedReads, map[uint32]bool{}
+	if r.isWrite {
+		submittedCalls = submittedWrites
+	}
 	for _, block := range blocks {
 		if _, isKnown := isOtherFile[block.descriptor]; !isKnown && blockCount > 1 {
-			isOtherFile[block.descriptor] = r.isOtherFile(block.descriptor)
+			isOtherFile[block.descriptor] = r.isOtherFile(readDescriptorInfo(r.threadID, block.descriptor))
 		}
-		if number, ok := r.submittedCalls[block.opcode]; ok && !isOtherFile[block.descriptor] {
+		if number, ok := submittedCalls[block.opcode]; ok && !isOtherFile[block.descriptor] {
 			arguments := [6]uint64{uint64(block.descriptor), block.buffer, block.count, block.offset, 0, uint64(block.flags)}
 			operations = append(operations, systemCall{number: number, arguments: arguments, isSubmitted: true})
 		}
 	}
 	return operations
-}
-
-// isOtherFile reports whether a descriptor of the thread is known to have another inode number than the request's file.
-func (r dataRequest) isOtherFile(descriptor uint32) bool {
-	return hasOtherInode(r.threadID, descriptor, getInodeNumber(r.file))
-}
-
-func hasOtherInode(threadID, descriptor uint32, inodeNumber uint64) bool {
-	_, rest, isKnown := strings.Cut(readDescriptorInfo(threadID, descriptor), "\nino:\t")
-	return isKnown && !strings.HasPrefix(rest, strconv.FormatUint(inodeNumber, 10)+"\n")
 }

@@ -8,40 +8,16 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// writeCall is the system call that has sent a WRITE.
-type writeCall systemCall
-
-// traceWrite returns the call of a direct WRITE.
-func traceWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn) (systemCall, bool) {
-	return dataRequest{opened.fileID, in.Pid, in.Size, in.Offset, in.Flags, submittedWrites}.waitForCall(ctx)
-}
-
-// isSynchronous reports whether the call's arguments describe the write. Those of asynchronous I/O do not.
-func (c writeCall) isSynchronous() bool {
+// isWrite reports whether the call writes synchronously.
+func (c systemCall) isWrite() bool {
 	switch c.number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		return true
 	}
 	return false
-}
-
-// isAppend reports whether the call appends, on a descriptor with openFlags.
-func (c writeCall) isAppend(openFlags uint32) bool {
-	var flags uint64
-	if c.number == unix.SYS_PWRITEV2 || c.isSubmitted {
-		flags = c.arguments[5]
-	}
-	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
-}
-
-// startsAt reports whether the call, which has buffers and does not append, is known to write its first byte at offset.
-func (c writeCall) startsAt(threadID uint32, offset uint64) bool {
-	start, ok := systemCall(c).readOffset(threadID)
-	return ok && start == offset
 }
 
 // isOpening reports whether a thread is known to be in a call that opens a file. io_uring has no truncate by path.

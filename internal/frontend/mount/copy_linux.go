@@ -45,7 +45,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		byteCount, err := opened.file.ReadAtFinalOffsets(ctx, buffer, int64(in.OffIn))
 		if err == nil && byteCount == len(buffer) {
 			if byteCount--; !progress.isSizeRefreshed && source.kernel.mayEqual(opened.getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
-				_, err = f.refreshKernelSize(ctx, source, in.Pid)
+				err = f.refreshKernelSize(ctx, source, in.Pid)
 				progress.isSizeRefreshed = err == nil
 			}
 		}

@@ -80,7 +80,8 @@ func formatRecord(writer, index int) string {
 }
 
 // requireRecords checks that the log has each record of each writer whole, once and in order.
-func (f *fixture) requireRecords(name string, recordCounts []int) {
+func (f *fixture) requireRecords(recordCounts []int) {
+	const name = "log"
 	log, nextIndex := readFile(f.T, f.onA(name)), make([]int, len(recordCounts))
 	for line := range strings.Lines(log) {
 		writer := int(line[0] - '0')
@@ -113,7 +114,7 @@ func testConcurrentAppends(f *fixture) {
 		})
 	}
 	require.NoError(f, writers.Wait())
-	f.requireRecords("log", recordCounts)
+	f.requireRecords(recordCounts)
 }
 
 // testLargestAtomicAppend uses the size that fits 256 pages at any alignment of the buffer.
@@ -155,7 +156,7 @@ func testCopyTruncate(f *fixture) {
 		file := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flag)
 		f.writeString(file, repeatByte('a', 5000))
 		require.NoError(f, os.Truncate(f.onB("log"), 0))
-		f.writeString(file, repeatByte('b', 10))
+		f.runAfterForeignChange(file, func() error { _, err := file.WriteString(repeatByte('b', 10)); return err })
 		f.requireContents("log", gap+repeatByte('b', 10))
 	}
 }
@@ -275,11 +276,15 @@ func testRandomOperationsMatchModel(f *fixture) {
 		data := repeatByte(byte(1+step), []int{1, 2, 4095, 4096, 4097, 9000}[random.IntN(6)])
 		switch mount := random.IntN(2); random.IntN(3) {
 		case 0:
-			f.writeAt(files[mount], data, int64(offset))
+			if !f.isApplied(files[mount], writeWithFlags(files[mount], data, int64(offset), 0)) {
+				f.writeAt(files[mount], data, int64(offset))
+			}
 			extendModel(offset + len(data))
 			copy(model[offset:], data)
 		case 1:
-			f.writeString(logs[mount], data)
+			if !f.isApplied(logs[mount], writeWithFlags(logs[mount], data, 0, 0)) {
+				f.writeString(logs[mount], data)
+			}
 			model = append(model, data...)
 		case 2:
 			require.NoError(f, files[mount].Truncate(int64(offset)))
@@ -287,7 +292,11 @@ func testRandomOperationsMatchModel(f *fixture) {
 			model = model[:offset]
 		}
 		buffer := make([]byte, len(model)+1)
-		byteCount, err := files[random.IntN(2)].ReadAt(buffer, 0)
+		file := files[random.IntN(2)]
+		byteCount, err := file.ReadAt(buffer, 0)
+		if !errors.Is(err, io.EOF) && !f.isApplied(file, err) {
+			byteCount, err = file.ReadAt(buffer, 0)
+		}
 		require.ErrorIs(f, err, io.EOF)
 		require.True(f, string(model) == string(buffer[:byteCount]), "step %d", step)
 	}

@@ -11,7 +11,8 @@
 //
 // The kernel's idea of a file's size may be stale, so a write with O_APPEND ignores its offset and
 // becomes an atomic append. kernelInode tracks that size, kernel_size_linux.go corrects it before each reply that
-// depends on it, and stale_size_linux.go handles the requests that the kernel derives from it.
+// depends on it, and write_rollback_linux.go ignores the kernel's own truncates to it. A request that the mount
+// cannot trace works only until another client changes the file (untraced_linux.go).
 //
 // Only mappings may fill the page cache (splice_linux.go).
 // The writeback of a mapped page commits only the bytes that have changed (mapped_write_linux.go), and a
@@ -40,10 +41,6 @@ type Options struct {
 	// off because a crash loses the buffered writes and other mounts do not see them. It is meant for
 	// distant clients and bulk copies (journal/mount-speed.md).
 	WriteBack bool
-	// AllowUntraced serves every call that the mount cannot trace, although large ones are then not atomic. It is off
-	// because a shell can then lose a record. It is meant for machines that cannot grant CAP_SYS_PTRACE
-	// (journal/bugs/known11-untraced-callers.md).
-	AllowUntraced bool
 	// Leases is LeasesAuto if empty.
 	Leases LeaseMode
 	// Debug logs every request, with file names and some data, to standard error.

@@ -184,7 +184,7 @@ func testLogIsFollowedThroughFailures(f *fixture) {
 	_, err := io.Copy(&followed, follower)
 	require.NoError(f, err)
 	f.requireContents("log", followed.String())
-	f.requireRecords("log", []int{int(recordCount.Load())})
+	f.requireRecords([]int{int(recordCount.Load())})
 }
 
 func TestLifecycle(t *testing.T) {

@@ -37,16 +37,6 @@ func TestEndOfMount(t *testing.T) {
 		m := startMount(t, cluster, "--write-back")
 		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
 	}
-	if os.Geteuid() != 0 { // A new PID namespace needs root.
-		return
-	}
-	for name, test := range map[string]func(*fixture, *mountProcess){
-		"ReportsUntracedExit":        testUnmountReportsLossAtExit,
-		"ReportsUntracedRedirection": testUnmountReportsLossAtEndOfRedirection,
-	} {
-		m := startMountWithCloneFlags(t, cluster, unix.CLONE_NEWPID, "--write-back")
-		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
-	}
 }
 
 // requireFailedStop stops a mount, and checks its exit status and its output.

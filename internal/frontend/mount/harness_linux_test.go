@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -75,11 +77,30 @@ func startMountWithCloneFlags(t *testing.T, cluster *devcluster.Cluster, cloneFl
 	return startMountWithWrapper(t, cluster, cloneFlags, nil, flags...)
 }
 
-// startMountWithWrapper appends the mount's command to wrapper, which must execute it in its own process. A mount
-// that cannot trace this process gets --allow-untraced.
+// startUntracedMount starts a mount that may not trace this process, as if that were not dumpable. It starts because its
+// parent, timeout, lacks the capability too.
+func startUntracedMount(t *testing.T, cluster *devcluster.Cluster, flags ...string) *mountProcess {
+	if os.Geteuid() != 0 {
+		t.Skip("a new capability set needs root")
+	}
+	m := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace", "timeout", "--foreground", "--preserve-status", "0"}, flags...)
+	process, err := os.FindProcess(getChildID(t, m.command.Process.Pid))
+	require.NoError(t, err)
+	m.command = &exec.Cmd{Process: process, Stderr: m.command.Stderr} // Signals must reach the mount itself.
+	return m
+}
+
+// getChildID returns the only child of a process.
+func getChildID(t *testing.T, processID int) int {
+	childID, err := strconv.Atoi(strings.TrimSpace(readFile(t, fmt.Sprintf("/proc/%d/task/%[1]d/children", processID))))
+	require.NoError(t, err)
+	return childID
+}
+
+// startMountWithWrapper appends the mount's command to wrapper.
 func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags uintptr, wrapper []string, flags ...string) *mountProcess {
-	if cloneFlags&syscall.CLONE_NEWPID != 0 || slices.Contains(wrapper, "--bounding-set=-sys_ptrace") || mount.CheckTraceRight(mount.Options{AllowOther: slices.Contains(flags, "--allow-other")}) != nil {
-		flags = append([]string{"--allow-untraced"}, flags...)
+	if err := mount.CheckTraceRight(mount.Options{AllowOther: slices.Contains(flags, "--allow-other")}); err != nil {
+		t.Skip(err)
 	}
 	path, err := os.MkdirTemp("", "blindfs-mount-") //nolint:usetesting // Other users cannot traverse t.TempDir.
 	require.NoError(t, err)
@@ -89,20 +110,20 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 	m.command = exec.Command(arguments[0], arguments[1:]...)
 	m.command.Stderr = &output
 	m.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Cloneflags: cloneFlags}
-	started := make(chan error)
+	command, started := m.command, make(chan error)
 	go func() {
 		defer close(m.exited)
 		// Pdeathsig follows the starting thread, which another test could otherwise lock and end.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		started <- m.command.Start()
-		m.exitError = m.command.Wait()
+		started <- command.Start()
+		m.exitError = command.Wait()
 	}()
 	require.NoError(t, <-started)
 	t.Cleanup(func() {
 		m.waitUntilUnused()
 		err := m.stop()
-		if err != nil && isFailureStatusDue(t, output.String(), flags) {
+		if err != nil && isFailureStatusDue(t, output.String(), slices.Contains(wrapper, "--bounding-set=-sys_ptrace")) {
 			require.EqualError(t, err, "exit status 1")
 			err = nil
 		}
@@ -148,14 +169,14 @@ func newAllowedLoss(t *testing.T, kind lossKind) allowedLoss {
 func allowLoss(t *testing.T, kind lossKind) { allowedLosses.Store(newAllowedLoss(t, kind), true) }
 
 // isFailureStatusDue reports whether a mount's only error is a loss that allowLoss has allowed.
-func isFailureStatusDue(t *testing.T, output string, flags []string) bool {
+func isFailureStatusDue(t *testing.T, output string, isUntraced bool) bool {
 	_, cause, _ := strings.Cut(output, "blindfs mount: shutdown failed\nblindfs mount: commit the buffered writes to open files: ")
 	isAllowedCause := func(kind lossKind) bool {
 		_, isAllowed := allowedLosses.Load(newAllowedLoss(t, kind))
 		return isAllowed && strings.HasPrefix(cause, string(kind))
 	}
 	return isAllowedCause(lostStores) && strings.Contains(output, "stores into a mapping were lost") ||
-		isAllowedCause(lostUntracedWrites) && slices.Contains(flags, "--allow-untraced")
+		isAllowedCause(lostUntracedWrites) && isUntraced
 }
 
 func (m *mountProcess) isMounted(t *testing.T) bool {

@@ -53,8 +53,6 @@ type kernelInode struct {
 	pendingSetAttr *sizeReply
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
-	// lastExtension is the end of the last write, if the size could not be that large before its time.
-	lastExtension sizeReply
 	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
 	sizeBeforeWrite *sizeReply
 	// confirmationTime is when a reply or a reached raise last stopped being pending.
@@ -73,8 +71,8 @@ type kernelInode struct {
 	permissions permissions
 	// announcements has the thread of each read of capabilityAttribute that no change has followed yet.
 	announcements []uint32
-	// capabilityRemoval is the request that has set node.hasLostCapability.
-	capabilityRemoval atomic.Pointer[capabilityRemoval]
+	// capabilityRemoverID is the thread that has set node.hasLostCapability. If it is killed, no SETATTR follows.
+	capabilityRemoverID atomic.Uint32
 }
 
 type sizeReply struct {
@@ -335,10 +333,6 @@ func (k *kernelInode) recordWrite(dropped sizeRange, mayBeAppend bool) bool {
 		return true
 	}
 	written := newSingleSize(end)
-	k.lastExtension = sizeReply{}
-	if !k.exceedsSince(end-1, 0) {
-		k.lastExtension = sizeReply{newOrigin(0), end}
-	}
 	if mayBeAppend {
 		k.formerSizes.add(written) // The next part of a large append starts there, whatever the size is by then.
 	}
@@ -365,13 +359,6 @@ func (k *kernelInode) recordPossibleEnd(offset uint64) {
 		end = end.merge(k.pendingWriteEnds)
 	}
 	k.pendingWriteEnds = end
-}
-
-// isReachedOnlyByWrite reports whether nothing but the return of the last write can have raised the size to size.
-func (k *kernelInode) isReachedOnlyByWrite(size uint64) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.lastExtension.size == size && !k.exceedsSince(size-1, k.lastExtension.time)
 }
 
 // recordSetAttr precedes a reply to SETATTR, and returns size. If the request is no truncate and a larger size may be
@@ -492,7 +479,7 @@ func (k *kernelInode) hasPermissions(expected permissions) bool {
 func (k *kernelInode) recordAnnouncement(threadID uint32) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if threadID == 0 || !slices.Contains(k.announcements, threadID) {
+	if !slices.Contains(k.announcements, threadID) {
 		k.announcements = append(k.announcements[max(len(k.announcements)+1-maxAnnouncements, 0):], threadID)
 	}
 }

@@ -37,20 +37,20 @@ func (f *fileSystem) applyPermissions(ctx context.Context, n *node, threadID uin
 			n.probedChangeCount = changeCount
 		}
 	}
-	if err != nil && isCheckingPermission(ctx, threadID) {
+	if err != nil && mayBeCheckingPermission(ctx, threadID) {
 		return errnoError(unix.ESTALE)
 	}
 	return nil
 }
 
-// isCheckingPermission reports whether a thread is in a call whose check no later request lets the mount repeat.
-func isCheckingPermission(ctx context.Context, threadID uint32) bool {
+// mayBeCheckingPermission reports whether a thread may be in a call whose check no later request lets the mount repeat.
+func mayBeCheckingPermission(ctx context.Context, threadID uint32) bool {
 	call, ok := waitForSystemCall(ctx, threadID)
 	switch call.number {
 	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR:
-		return ok
+		return true
 	}
-	return ok && isArchitectureAccess(call.number)
+	return !ok || isArchitectureAccess(call.number)
 }
 
 // applyFilePermissions leaves the kernel's size as it is.

@@ -33,7 +33,6 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 	if !attributes.IsRegular() {
 		return false, false
 	}
-	f.waitUntilAppendReturns(n, attributes.Size)
 	isDropped = n.kernel.recordReport(origin, attributes.Size, getPermissions(attributes))
 	if isDropped {
 		f.dropReports(n)
@@ -77,7 +76,6 @@ func (f *fileSystem) raiseKernelSize(file *node, origin requestOrigin, size uint
 
 // notifySize is the rest of raiseKernelSize, once the pages have been dropped. The kernel sets the size before it waits for a locked page.
 func (f *fileSystem) notifySize(file *node, origin requestOrigin, size uint64) (reachedSize uint64) {
-	f.prepareRaise(file, size)
 	var oldSize uint64
 	var raise *sizeRaise
 	file.lowerings.runExclusively(func() { oldSize, raise = file.kernel.getMinimumSize(), file.kernel.beginRaise(origin, size) })
@@ -108,14 +106,14 @@ func (f *fileSystem) limitToKernelSize(ctx context.Context, file *node, end uint
 	return min(end, size)
 }
 
-// refreshKernelSize raises the kernel's size to that of the file, which it returns.
-func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID uint32) (uint64, error) {
+// refreshKernelSize raises the kernel's size to that of the file.
+func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID uint32) error {
 	origin := newOrigin(threadID)
 	info, err := f.volume.Stat(ctx, file.id)
 	if err == nil {
 		f.reportAttributes(file, origin, new(encodeAttributes(file.owner.applyTo(info))))
 	}
-	return uint64(info.Size), err
+	return err
 }
 
 // restoreKernelSize precedes the reply to an open or a lock. It resets a size that a raise cannot correct.
@@ -125,8 +123,7 @@ func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID
 		return nil
 	}
 	// Only the calls that need a lower size have to fail, in lowerKernelSize.
-	_, err := f.refreshKernelSize(ctx, file, threadID)
-	return err
+	return f.refreshKernelSize(ctx, file, threadID)
 }
 
 // errOutdatedSize asks the caller of lowerKernelSize to fetch the size again.
@@ -201,15 +198,12 @@ func (f *fileSystem) finishDirectWrite(file *node, threadID uint32, end uint64, 
 	file.kernel.recordWriter(threadID)
 	// The writer holds the inode's lock, so no truncate is in progress.
 	file.hasLostCapability.Store(false)
-	if threadID != 0 || end == 0 { // Otherwise the announcement can be another thread's, and no rollback follows.
-		file.kernel.takeAnnouncement(threadID)
-	}
+	file.kernel.takeAnnouncement(threadID)
 	f.finishWrite(file, end, mayBeAppend)
 }
 
 // finishWrite precedes the reply to a request that has written up to end, or has failed if that is 0.
 func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
-	file.changeCount.Add(1)
 	for isRecorded := false; !isRecorded; {
 		isRecorded = file.kernel.recordWrite(f.dropLastPage(file, end), mayBeAppend)
 	}
@@ -218,7 +212,6 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
 // a reply that changes it also zeroes the rest of the last page, which sendfile may be using.
 func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
-	file.changeCount.Add(1)
 	for isRecorded, isFirst := false, true; !isRecorded; isFirst = false {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.

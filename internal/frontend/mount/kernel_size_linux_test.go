@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
 )
 
 func TestKernelSizeUnderRaces(t *testing.T) {
@@ -36,23 +38,17 @@ func TestKernelSizeUnderRaces(t *testing.T) {
 	})
 }
 
-// runWithAndWithoutTracing runs each case with three kinds of mount A: one that may trace its callers, one that may
-// not, and one in a PID namespace of its own, which cannot even tell their threads apart.
+// runWithAndWithoutTracing runs each case with a mount A that may trace its callers, and with one that may not.
 func runWithAndWithoutTracing(t *testing.T, flags []string, cases map[string]func(*fixture)) {
 	cluster := startCluster(t)
 	rootB := startMount(t, cluster).path
-	for prefix, cloneFlags := range map[string]uintptr{"SameNamespace": 0, "NoCapability": 0, "OwnNamespace": syscall.CLONE_NEWPID} {
+	for prefix, start := range map[string]func(*testing.T, *devcluster.Cluster, ...string) *mountProcess{"Traced": startMount, "Untraced": startUntracedMount} {
+		if prefix == "Untraced" && slices.Contains(flags, "--allow-other") { // Such a mount does not start.
+			continue
+		}
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()
-			isUntraceable := prefix != "SameNamespace"
-			if isUntraceable && os.Geteuid() != 0 {
-				t.Skip("a new PID namespace or capability set needs root")
-			}
-			var wrapper []string
-			if prefix == "NoCapability" {
-				wrapper = []string{"setpriv", "--bounding-set=-sys_ptrace"}
-			}
-			f := &fixture{T: t, cluster: cluster, rootA: startMountWithWrapper(t, cluster, cloneFlags, wrapper, flags...).path, rootB: rootB, isUntraceable: isUntraceable}
+			f := &fixture{T: t, cluster: cluster, rootA: start(t, cluster, flags...).path, rootB: rootB, isUntraceable: prefix == "Untraced"}
 			for name, test := range cases {
 				f.runCase(prefix+name, test)
 			}
@@ -81,7 +77,7 @@ func testAppendFlagAtStaleSize(f *fixture) {
 		a, b := f.openOnBothMounts(name)
 		for _, contents := range []string{"from B", "from Bx\x00\x00record", "fr", ""} {
 			f.writeFile(b.Name(), contents)
-			require.NoError(f, retryOnce(func() error { return appendByte(a) }))
+			f.runAfterForeignChange(a, func() error { return appendByte(a) })
 			require.NoError(f, a.Sync())
 			require.Equal(f, contents+"x", readFile(f.T, b.Name()), name)
 		}
@@ -158,7 +154,9 @@ func (f *fixture) readWithSendfile(path string, limit int) string {
 		byteCount, err = unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20)
 		if errors.Is(err, syscall.EINVAL) && f.getSize(destination) == 0 {
 			contents, err := io.ReadAll(io.LimitReader(source, int64(limit)))
-			require.NoError(f, err)
+			if require.NoError(f, f.ignoreRefusal(err)); err != nil { // The traced mount has the rest.
+				return string(contents) + f.readWithSendfile(strings.Replace(path, f.rootA, f.rootB, 1), limit)[len(contents):]
+			}
 			return string(contents)
 		}
 		require.NoError(f, err)
@@ -170,7 +168,7 @@ func (f *fixture) readWithSendfile(path string, limit int) string {
 func (f *fixture) keepInodeBusy(file *os.File) {
 	f.repeatCalls(slices.Repeat([]func() error{
 		func() error { _, err := file.Stat(); return err },
-		func() error { _, err := file.WriteAt([]byte("x"), 0); return err },
+		func() error { return reopenWhileRefused(file, func() error { return writeWithFlags(file, "x", 0, 0) }) },
 	}, 4)...)
 }
 
@@ -201,7 +199,8 @@ func testSendfileDuringAppends(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for _, file := range []*os.File{a, b} {
 		log := f.openFile(file.Name(), os.O_WRONLY|os.O_APPEND)
-		f.repeatCalls(func() error { return writeWithFlags(log, "record", 0, 0) }, func() error { _, err := a.Stat(); return err })
+		appendRecord := func() error { return writeWithFlags(log, "record", 0, 0) }
+		f.repeatCalls(func() error { return errors.Join(f.ignoreRefusal(appendRecord()), reopenFile(log)) }, func() error { _, err := a.Stat(); return err })
 	}
 	for range 200 {
 		size := int(f.getSize(b))
@@ -255,12 +254,12 @@ func testTruncateAfterFallocate(f *fixture) {
 	for _, otherSize := range []int64{20, 5} {
 		require.NoError(f, unix.Fallocate(int(a.Fd()), 0, 0, 10))
 		require.NoError(f, b.Truncate(otherSize))
-		require.NoError(f, retryOnce(func() error { return unix.Ftruncate(int(a.Fd()), 10) }))
+		require.NoError(f, reopenWhileRefused(a, func() error { return unix.Ftruncate(int(a.Fd()), 10) }))
 		require.EqualValues(f, 10, f.getSize(b))
 	}
 }
 
-// testOverwriteAfterRefreshIsApplied writes at a former size of the kernel, which must not get EINTR.
+// testOverwriteAfterRefreshIsApplied writes at a former size of the kernel, which must not be refused.
 func testOverwriteAfterRefreshIsApplied(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, a.Chmod(0o600))

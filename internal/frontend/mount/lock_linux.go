@@ -239,7 +239,7 @@ func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nod
 // past its own size.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, threadID uint32) error {
 	f.synchronizeFile(file)
-	if _, err := f.refreshKernelSize(ctx, file, threadID); err != nil {
+	if err := f.refreshKernelSize(ctx, file, threadID); err != nil {
 		return err
 	}
 	return f.restoreKernelSize(ctx, file, threadID)

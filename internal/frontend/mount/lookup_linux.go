@@ -89,7 +89,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			return foundEntry{}, err
 		}
 		if info.Mode.IsRegular() {
-			f.fileLookups.Add(newFileLookupKey(header.Pid, info.ID), lookupResult{key, info.ID, info.ChangeIndex})
+			f.fileLookups.Add(header.Pid, lookupResult{key, info.ID, info.ChangeIndex})
 		}
 		needsAlias, err := f.recordLookup(header.Pid, key, info)
 		if info.Mode.IsDir() && !needsAlias && err == nil {

@@ -107,7 +107,6 @@ func (c *pageCache) writeMappedPages(file *node, opened *openHandle, offset uint
 }
 
 func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *writeback) error {
-	releaseEndLease(w.file.endLease.Swap(nil))
 	ctx = lock.WithScope(ctx, dependOnEveryLock)  // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err

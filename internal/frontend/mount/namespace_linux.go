@@ -64,6 +64,7 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 		}
 	}
 	f.reportAttributes(n, origin, &out.Attr)
+	n.reportedGeneration.Store(entry.PlaintextGeneration)
 	if strings.HasSuffix(name, sharedMemorySuffix) {
 		n.isSharedMemory.Store(true)
 	}

@@ -27,21 +27,6 @@ func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
 	require.Equal(t, "fenced", write())
 }
 
-func TestUntracedAccessUsesNewModeOnCoveredMount(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("acting as other users needs root")
-	}
-	t.Parallel()
-	cluster := startCluster(t)
-	paused := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace"}, "--allow-other")
-	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
-	descriptor := int(f.openFile(f.rootA, unix.O_PATH).Fd())
-	require.NoError(t, unix.Mount(t.TempDir(), f.rootA, "", unix.MS_BIND, ""))
-	t.Cleanup(func() { require.NoError(t, unix.Unmount(f.rootA, unix.MNT_DETACH)) })
-	wrongResults := listWrongAccessResults(f, paused, descriptor, f.rootB)
-	knownbug.ExpectIntermittentFailure(t, "known23", func(t require.TestingT) { require.Empty(t, wrongResults) })
-}
-
 // The test is not parallel, like TestLocks.
 func TestFlockEndsAtCloseOnStalledMount(t *testing.T) {
 	cluster := startCluster(t)

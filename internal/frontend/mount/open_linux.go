@@ -20,10 +20,13 @@ func isOpenForWriting(flags uint32) bool {
 	return flags&syscall.O_ACCMODE != syscall.O_RDONLY
 }
 
-func (f *fileSystem) openFile(id format.FileID, hold *namespace.Handle, flags, threadID uint32) fuse.OpenOut {
+func (f *fileSystem) openFile(id format.FileID, generation uint64, hold *namespace.Handle, flags, threadID uint32) fuse.OpenOut {
 	file := f.volume.OpenFile(id, isOpenForWriting(flags))
 	isReadWrite := flags&syscall.O_ACCMODE == syscall.O_RDWR
-	opened := &openHandle{fileID: id, isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0, openerID: threadID, openTime: advanceClock(), hold: hold, file: file}
+	opened := &openHandle{
+		fileID: id, inodeNumber: getInodeNumber(id), openerID: threadID, openTime: advanceClock(), openGeneration: generation, hold: hold, file: file,
+		isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0,
+	}
 	if isReadWrite {
 		f.cache.mappings.addHandle(opened)
 	}
@@ -44,6 +47,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 				return err
 			}
 		}
+		generation := file.reportedGeneration.Load() // restoreKernelSize covers a dropped report of it.
 		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
@@ -51,7 +55,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err != nil {
 			return err
 		}
-		*out = f.openFile(file.id, hold, in.Flags, in.Pid)
+		*out = f.openFile(file.id, generation, hold, in.Flags, in.Pid)
 		// An open through /dev/fd has no LOOKUP, so lastSeen can precede a truncate.
 		f.handles.get(out.Fh).file.RecordSize(int64(min(file.lastSeen.Load().encoded.Size, file.kernel.getMinimumSize())))
 		f.recordOpen(file, in, f.handles.get(out.Fh))
@@ -79,7 +83,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			}
 			hold, err := f.volume.OpenHeld(ctx, info.ID)
 			if err == nil {
-				out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
+				out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 				f.handles.get(out.Fh).file.IncludeCommit(&history)
 			} else if hasEffect && !errors.Is(err, errcode.FileDeleted) {
 				err = errcode.NewOutcomeUnknown(err)
@@ -152,7 +156,7 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 		defer sessionHold.Close()
 		hold, err := f.volume.OpenHeld(ctx, info.ID) // It makes the hold outlast the session.
 		if err == nil {
-			out.OpenOut = f.openFile(info.ID, hold, in.Flags, in.Pid)
+			out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 		}
 		return info, err
 	})
@@ -183,9 +187,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
 	_ = f.cache.stores.waitForFile(f.cache.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
-	if opened.displacedSize.Load() != 0 {                            // A write through this handle has got EINTR.
-		releaseEndLease(file.endLease.Swap(nil))
-	}
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)
 	}

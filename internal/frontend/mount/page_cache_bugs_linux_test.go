@@ -231,12 +231,12 @@ func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
 	require.Equal(f, "header,record", received)
 }
 
-// A mount in its own PID namespace cannot read the caller's mappings, so it does not refuse sendfile.
+// An untraced mount cannot read the caller's mappings, so it does not refuse sendfile.
 func TestUnrefusedSendfileReturnsNoZerosDuringTruncates(t *testing.T) {
 	t.Parallel()
 	const readerCount, copyCount = 8, 300
 	cluster := startCluster(t)
-	f := &fixture{T: t, cluster: cluster, rootA: startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags()).path, rootB: startMount(t, cluster).path}
+	f := &fixture{T: t, cluster: cluster, rootA: startUntracedMount(t, cluster).path, rootB: startMount(t, cluster).path}
 	f.writeFile(f.onB("log"), "header")
 	log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
 	f.repeatCalls(func() error { return errors.Join(writeWithFlags(log, repeatByte('x', 9000), 0, 0), log.Truncate(6)) })

@@ -264,7 +264,7 @@ func (c *pageCache) prepareTruncate(file *node, threadID uint32) {
 		return
 	}
 	call, isTraced := waitForDataCall(c.lifetime, threadID)
-	if isTraced && writeCall(call).isSynchronous() {
+	if isTraced && call.isWrite() {
 		return
 	}
 	file.pages.waitForPendingReads(stalledEvictionDelay) // Otherwise repeated truncates would starve them.

@@ -41,7 +41,7 @@ func TestPageLeases(t *testing.T) {
 		require.Equal(f, "record?", f.readIntoEvictedMapping(startMount(f.T, cluster)))
 	})
 	f.runCase("UntracedReadIntoMapping", func(f *fixture) {
-		contents := f.readIntoEvictedMapping(startMountWithCloneFlags(f.T, cluster, getUntraceableCloneFlags()))
+		contents := f.readIntoEvictedMapping(startUntracedMount(f.T, cluster))
 		knownbug.ExpectFailure(f, "map1", func(t require.TestingT) { require.Equal(t, "record?", contents) })
 	})
 	f.runCase("AppendKeepsOtherPages", testAppendKeepsOtherPages)

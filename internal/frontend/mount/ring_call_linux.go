@@ -9,11 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// submissionEntry is struct io_uring_sqe.
+type submissionEntry struct {
+	opcode, _       uint8
+	_               uint16
+	descriptor      uint32
+	offset, address uint64
+	count, _        uint32
+	_               [4]uint64
+}
+
 // runRingEntries submits entry once for each of buffers, in one call. The results are in the order of completion.
 func runRingEntries(entry submissionEntry, buffers ...[]byte) (results []int64, err error) {
 	// These index the 32-bit fields of struct io_uring_params.
 	const submissionTailField, submissionsField, completionTailField, completionsField = 11, 16, 21, 25
-	const getEventsFlag = 1
+	const getEventsFlag, submissionEntriesOffset = 1, 0x10000000
 	var parameters [30]uint32
 	count := uintptr(len(buffers))
 	ring, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, count, uintptr(unsafe.Pointer(&parameters)), 0)

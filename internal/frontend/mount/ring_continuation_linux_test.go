@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -30,11 +31,7 @@ func TestShortRingCalls(t *testing.T) {
 		"BatchPastEnd":         testRingBatchPastEnd,
 		"SynchronousRereads":   testSynchronousRereadsAreServed,
 		"RestAfterAppend":      testRingReadsRestAfterAppend,
-		"RestAfterPolls":       testRingReadsRestAfterPolls,
 		"LargeWrite":           testRingWriteKeepsOrderOfParts,
-		"WriteAtStaleSize":     testRingWriteAtStaleSize,
-		"CurrentOffset":        testRingCallsAtCurrentOffset,
-		"TwoAtCurrentOffset":   testTwoRingWritesAtCurrentOffset,
 		"ReadAtStaleEndOfFile": testAsynchronousReadAtStaleSize,
 	} {
 		f.runCase(name, func(f *fixture) {
@@ -48,20 +45,7 @@ func TestShortRingCalls(t *testing.T) {
 func TestShortRingReadsHaveOneGeneration(t *testing.T) {
 	t.Parallel()
 	skipUnlessRingIsAvailable(t)
-	skipUnlessMountsMayTrace(t)
-	f := newFixture(t)
-	test := func(f *fixture) {
-		if wrongCount := countWrongRingReads(f); advancesRingOffset(f) {
-			require.Zero(f, wrongCount)
-		} else { // The reads of a batch overlap.
-			knownbug.ExpectIntermittentFailure(f, "ring1", func(t require.TestingT) { require.Zero(t, wrongCount) })
-		}
-	}
-	f.runCase("OtherMount", test)
-	f.rootA = startMount(t, f.cluster, "--allow-untraced").path
-	f.runCase("AllowUntraced", test)
-	f.rootA = f.rootB
-	f.runCase("SameMount", test)
+	require.Zero(t, countWrongRingReads(newFixture(t)))
 }
 
 // countWrongRingReads reads in batches while mount B truncates and extends the file. Each generation has one byte value.
@@ -71,7 +55,8 @@ func countWrongRingReads(f *fixture) (wrongCount int) {
 	const shortSize, bufferSize, batchSize, roundCount = 1000, 16384, 8, 100
 	f.writeFile(f.onB("file"), repeatByte(0, bufferSize))
 	file := f.openFile(f.onB("file"), os.O_WRONLY)
-	operation := ringOperation{opcode: ringReadOpcode, descriptor: int32(f.openFile(f.onA("file"), os.O_RDONLY).Fd()), count: bufferSize}
+	reader := f.openFile(f.onA("file"), os.O_RDONLY)
+	operation := ringOperation{opcode: ringReadOpcode, descriptor: int32(reader.Fd()), count: bufferSize}
 	var isFinished atomic.Bool
 	var writer errgroup.Group
 	defer func() { require.NoError(f, writer.Wait()) }()
@@ -87,9 +72,12 @@ func countWrongRingReads(f *fixture) (wrongCount int) {
 	for !isFinished.Load() {
 		const unreadValue = "\xff"
 		buffers := slices.Collect(slices.Chunk(bytes.Repeat([]byte(unreadValue), batchSize*bufferSize), bufferSize))
+		require.NoError(f, reopenFile(reader))
 		results, err := runRingOperations(operation, buffers...)
 		require.NoError(f, err)
-		wrongCount += len(slices.DeleteFunc(results, func(result int64) bool { return result == shortSize || result == bufferSize }))
+		wrongCount += len(slices.DeleteFunc(results, func(result int64) bool {
+			return result == shortSize || result == bufferSize || result == -int64(unix.ESTALE)
+		}))
 		for _, buffer := range buffers {
 			if next := buffer[shortSize]; next != buffer[0] && next != unreadValue[0] {
 				wrongCount++
@@ -112,22 +100,27 @@ func testRingReadsPastEnd(f *fixture) {
 	}
 	output, err := exec.Command(devclustertest.GetExecutable(f.T), "--config", f.cluster.ConfigPath(), "snapshot", "create", "ring").CombinedOutput()
 	require.NoError(f, err, "%s", output)
+	advancesDirectOffset := advancesRingOffset(f, unix.O_DIRECT)
 	const forceWorkerFlag = 16 // IOSQE_ASYNC
 	for _, directory := range []string{f.onA(""), filepath.Join(f.rootA, ".snapshots/ring", f.directory)} {
 		for _, flags := range []int{0, unix.O_DIRECT, unix.O_NONBLOCK} {
 			for _, size := range sizes {
-				descriptor, err := unix.Open(filepath.Join(directory, fmt.Sprint(size)), flags|unix.O_CLOEXEC, 0)
-				require.NoError(f, err)
-				f.Cleanup(func() { unix.Close(descriptor) })
+				file := f.openFile(filepath.Join(directory, fmt.Sprint(size)), flags)
 				contents := newRandomBytes(size)
 				for _, bufferSize := range []int{size + 1, 2 * size, size + 3*requestSize} {
 					for _, read := range []struct{ misalignment, offset, sqeFlags int }{{0, 0, 0}, {0, 0, forceWorkerFlag}, {16, 0, 0}, {0, 5, 0}} {
 						buffer := make([]byte, read.misalignment+bufferSize)[read.misalignment:]
 						description := fmt.Sprintf("%d bytes of %s/%d with flags %#x and %+v", bufferSize, directory, size, flags, read)
-						byteCount, err := runRingOperation(ringOperation{opcode: ringReadOpcode, sqeFlags: uint8(read.sqeFlags), descriptor: int32(descriptor), offset: uint64(read.offset), count: uint32(bufferSize)}, buffer)
+						byteCount, err := runRingOperation(ringOperation{opcode: ringReadOpcode, sqeFlags: uint8(read.sqeFlags), descriptor: int32(file.Fd()), offset: uint64(read.offset), count: uint32(bufferSize)}, buffer)
 						require.NoError(f, err, description)
 						require.Equal(f, size-read.offset, byteCount, description)
 						require.True(f, bytes.Equal(contents[read.offset:], buffer[:byteCount]), description)
+						if flags == unix.O_DIRECT && !advancesDirectOffset {
+							_, err = newRingCall(ringReadOpcode)(int(file.Fd()), buffer[:1], 0)
+							require.ErrorIs(f, err, unix.ESTALE, description)
+							f.requireWholeCall(unix.Pread, file, buffer[:1], 0)
+							require.NoError(f, reopenFile(file))
+						}
 					}
 				}
 			}
@@ -146,8 +139,7 @@ func testRingBatchPastEnd(f *fixture) {
 		return results
 	}
 	require.Equal(f, []int64{size, size}, readTwice(4*size))
-	results := readTwice(2 * requestSize)
-	knownbug.ExpectIntermittentFailure(f, "ring1", func(t require.TestingT) { require.Equal(t, []int64{size, size}, results) })
+	require.Equal(f, []int64{size, size}, readTwice(2*requestSize))
 }
 
 // The second read of each pair has the offset and size of a continuation.
@@ -168,42 +160,15 @@ func testSynchronousRereadsAreServed(f *fixture) {
 // Each read has the offset and size of a continuation of the previous one.
 func testRingReadsRestAfterAppend(f *fixture) {
 	const record, recordCount = "record", 40
-	a, b := f.openOnBothMounts("log")
+	a, _ := f.openOnBothMounts("log")
 	buffer := make([]byte, 4096)
 	for index := range recordCount {
-		f.writeString(b, record)
-		f.statPath(a.Name())
+		f.writeString(a, record)
 		offset := index * len(record)
 		byteCount, err := newRingCall(ringReadOpcode)(int(a.Fd()), buffer[offset:], int64(offset))
 		require.NoError(f, err)
 		require.Equal(f, record, string(buffer[offset:][:byteCount]))
 	}
-}
-
-// The last read has the offset and size of a continuation of each poll. Only the first poll has outdated bytes.
-func testRingReadsRestAfterPolls(f *fixture) {
-	const size, record = 100, "record"
-	a, b := f.openOnBothMounts("file")
-	read, buffer := newRingCall(ringReadOpcode), make([]byte, 4096)
-	for _, value := range []byte("abb") {
-		_, err := b.WriteAt([]byte(repeatByte(value, size)), 0)
-		require.NoError(f, err)
-		f.statPath(a.Name())
-		byteCount, err := read(int(a.Fd()), buffer, 0)
-		require.NoError(f, err)
-		require.Equal(f, size, byteCount)
-	}
-	_, err := b.WriteAt([]byte(record), size)
-	require.NoError(f, err)
-	f.statPath(a.Name())
-	byteCount, err := read(int(a.Fd()), buffer[size:], size)
-	if err == nil {
-		require.Equal(f, record, string(buffer[size:][:byteCount]))
-	} else {
-		require.ErrorIs(f, err, unix.EINTR)
-	}
-	// A kernel that sends a request for each continuation leaves no record of a poll.
-	knownbug.ExpectIntermittentFailure(f, "round1", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func testRingWriteKeepsOrderOfParts(f *fixture) {
@@ -216,61 +181,16 @@ func testRingWriteKeepsOrderOfParts(f *fixture) {
 	}
 }
 
-// The second request starts at the kernel's outdated size, so the mount refuses it.
-func testRingWriteAtStaleSize(f *fixture) {
-	for _, flags := range []int{0, unix.O_DIRECT} {
-		f.writeFile(f.onB("file"), repeatByte('.', requestSize))
-		descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY|flags).Fd())
-		f.writeFile(f.onB("file"), repeatByte('.', 3*requestSize))
-		data := newRandomBytes(2 * requestSize)
-		byteCount, err := newRingCall(ringWriteOpcode)(descriptor, data, 0)
-		require.NoError(f, err)
-		f.requireContents("file", string(data[:byteCount])+repeatByte('.', 3*requestSize-byteCount))
-	}
-}
-
-// The result depends on the kernel's version.
-func testRingCallsAtCurrentOffset(f *fixture) {
-	descriptor := int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE).Fd())
-	byteCount, err := newRingCall(ringWriteOpcode)(descriptor, []byte("one"), -1)
-	require.NoError(f, err)
-	require.Equal(f, 3, byteCount)
-	byteCount, err = unix.Write(descriptor, []byte("two"))
-	require.NoError(f, err)
-	require.Equal(f, 3, byteCount)
-	stored := readFile(f.T, f.onB("file"))
-	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) { require.Equal(t, "onetwo", stored) })
-}
-
-// The result depends on the kernel's version.
-func testTwoRingWritesAtCurrentOffset(f *fixture) {
-	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
-	require.Equal(f, "one", runUnlessRefused(f, ringWriteOpcode, file, []byte("one")))
-	byteCount, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("two"), -1)
-	if err != nil {
-		requireRingOffsetRefusal(f, err)
-	} else {
-		require.Equal(f, 3, byteCount)
-	}
-	second, stored := "two"[:byteCount], readFile(f.T, f.onB("file"))
-	require.Equal(f, "one"+second, stored)
-	knownbug.ExpectIntermittentFailure(f, "ring2", func(t require.TestingT) {
-		require.Equal(t, "two", second, "the bytes that the second write has transferred")
-		require.Equal(t, "onetwo", stored)
-	})
-}
-
 // The result depends on the kernel's version.
 func testAsynchronousReadAtStaleSize(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for offset, read := range []positionalCall{newRingCall(ringReadOpcode), newSubmitCall(submitReadOpcode)} {
 		f.writeString(b, "b")
-		byteCount, err := read(int(a.Fd()), make([]byte, 1), int64(offset))
-		require.NoError(f, err)
-		knownbug.ExpectIntermittentFailure(f, "ring3", func(t require.TestingT) { require.Equal(t, 1, byteCount) })
-		f.statPath(a.Name())
-		byteCount, err = read(int(a.Fd()), make([]byte, 1), int64(offset))
-		require.NoError(f, err)
-		require.Equal(f, 1, byteCount)
+		if byteCount, err := read(int(a.Fd()), make([]byte, 1), int64(offset)); !errors.Is(err, unix.ESTALE) {
+			require.NoError(f, err)
+			knownbug.ExpectIntermittentFailure(f, "ring3", func(t require.TestingT) { require.Equal(t, 1, byteCount) })
+		}
+		require.NoError(f, reopenFile(a))
+		f.requireWholeCall(read, a, make([]byte, 1), int64(offset))
 	}
 }

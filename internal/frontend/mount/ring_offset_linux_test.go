@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
-// Each case accepts the result of a kernel that advances the descriptor's offset, and otherwise only a refusal.
 func TestRingOffsets(t *testing.T) {
 	t.Parallel()
 	skipUnlessRingIsAvailable(t)
@@ -34,25 +32,17 @@ func TestRingOffsets(t *testing.T) {
 	}
 }
 
-// runUnlessRefused runs a call at offset -1, and returns the transferred part of buffer.
-func runUnlessRefused(f *fixture, opcode uint8, file *os.File, buffer []byte) string {
+// runAtCurrentOffset runs a call at offset -1, and returns the transferred part of buffer.
+func runAtCurrentOffset(f *fixture, opcode uint8, file *os.File, buffer []byte) string {
 	byteCount, err := newRingCall(opcode)(int(file.Fd()), buffer, -1)
-	if err != nil {
-		requireRingOffsetRefusal(f, err)
-	}
+	require.NoError(f, err)
 	return string(buffer[:byteCount])
 }
 
-// requireRingOffsetRefusal accepts only EOPNOTSUPP on a kernel that keeps the offset. It does not rely on the mount's own measurement.
-func requireRingOffsetRefusal(f *fixture, err error) {
-	require.ErrorIs(f, err, unix.EOPNOTSUPP)
-	require.False(f, advancesRingOffset(f), "EOPNOTSUPP on a kernel that advances the offset")
-}
-
-func advancesRingOffset(f *fixture) bool {
-	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE)
-	_, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("x"), -1)
-	require.NoError(f, err)
+// advancesRingOffset does not rely on the mount's own measurement.
+func advancesRingOffset(f *fixture, openFlags int) bool {
+	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE|openFlags)
+	runAtCurrentOffset(f, ringWriteOpcode, file, []byte("x"))
 	offset, err := file.Seek(0, io.SeekCurrent)
 	require.NoError(f, err)
 	return offset != 0
@@ -64,11 +54,11 @@ func testRingWritesAtCurrentOffset(f *fixture) {
 		f.writeString(file, "header")
 		expected := "header"
 		for _, value := range []byte("abc") {
-			expected += runUnlessRefused(f, ringWriteOpcode, file, []byte(repeatByte(value, size)))
+			expected += runAtCurrentOffset(f, ringWriteOpcode, file, []byte(repeatByte(value, size)))
 			f.writeAt(file, "h", 0)
 		}
 		require.NoError(f, file.Sync())
-		require.GreaterOrEqual(f, len(expected), len("header")+size)
+		require.Equal(f, len("header")+3*size, len(expected))
 		f.requireContents("file", expected)
 	}
 }
@@ -81,23 +71,23 @@ func testRingReadsAtCurrentOffset(f *fixture) {
 	for path, size := range map[string]int{f.onA("file"): 4, f.onB("file"): 35, filepath.Join(f.rootA, ".snapshots/offset", f.directory, "file"): 4} {
 		file, received := f.openFile(path, os.O_RDONLY), ""
 		for range 3 {
-			received += runUnlessRefused(f, ringReadOpcode, file, make([]byte, size))
+			received += runAtCurrentOffset(f, ringReadOpcode, file, make([]byte, size))
 		}
-		require.Contains(f, []string{contents, contents[:min(size, len(contents))]}, received, path)
+		require.Equal(f, contents, received, path)
 	}
 }
 
 // The kernel follows a failed write past its size with a truncate to that size.
 func testRingRefusalKeepsAppendedData(f *fixture) {
 	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
-	require.Equal(f, "one", runUnlessRefused(f, ringWriteOpcode, file, []byte("one")))
+	require.Equal(f, "one", runAtCurrentOffset(f, ringWriteOpcode, file, []byte("one")))
 	require.NoError(f, file.Sync())
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND)
 	f.writeString(other, "..........")
 	require.NoError(f, other.Sync())
-	if _, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("......"), -1); err != nil && !errors.Is(err, unix.EINTR) {
-		requireRingOffsetRefusal(f, err)
-	}
+	_, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte("second"), -1)
+	require.ErrorIs(f, err, unix.ESTALE)
+	knownbug.ExpectFailure(f, "doc4", func(t require.TestingT) { require.NoError(t, err) })
 	require.NoError(f, file.Sync())
 	f.requireContents("file", "one..........")
 }
@@ -119,19 +109,18 @@ func testRingAppendsAtCurrentOffset(f *fixture) {
 	for range 2 {
 		require.NoError(f, file.Truncate(0))
 		for _, record := range []string{"one", "two"} {
-			require.Equal(f, record, runUnlessRefused(f, ringWriteOpcode, file, []byte(record)))
+			require.Equal(f, record, runAtCurrentOffset(f, ringWriteOpcode, file, []byte(record)))
 		}
 		require.NoError(f, file.Sync())
 		f.requireContents("file", "onetwo")
 	}
 }
 
-// The descriptor's offset is correct, because no earlier call has used io_uring. Only a kernel with ring2 gets the refusal.
+// The descriptor's offset is correct, because no earlier call has used io_uring.
 func testFirstRingCallAfterRead(f *fixture) {
 	f.writeFile(f.onB("file"), "header")
 	file, buffer := f.openFile(f.onA("file"), os.O_RDONLY), make([]byte, 6)
 	_, err := file.ReadAt(buffer, 0)
 	require.NoError(f, err)
-	received := runUnlessRefused(f, ringReadOpcode, file, buffer)
-	knownbug.ExpectIntermittentFailure(f, "late1", func(t require.TestingT) { require.Equal(t, "header", received) })
+	require.Equal(f, "header", runAtCurrentOffset(f, ringReadOpcode, file, buffer))
 }

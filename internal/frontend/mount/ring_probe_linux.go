@@ -1,14 +1,12 @@
 package mount
 
-// Only some builds of Linux 7.3 fail to advance the offset of an io_uring call, and on the others the guards against that refuse
-// correct calls. So the mount measures its kernel, on a file of the probes' directory (journal/bugs/ring4-guard-on-correct-kernel.md).
-
 import (
 	"context"
 	"fmt"
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -24,17 +22,41 @@ const (
 
 var ringProbeAttributes = fuse.Attr{Ino: ringProbeFileID, Mode: unix.S_IFREG | 0o666, Nlink: 1, Size: 2}
 
-// advancesRingOffset is the result of measureRingOffset, or nil if there is none.
-var advancesRingOffset atomic.Pointer[bool]
-
-// mayContinueAtFirstOffset reports whether io_uring may send the rest of a call to the call's first offset.
-func mayContinueAtFirstOffset() bool {
-	isAdvanced := advancesRingOffset.Load()
-	return isAdvanced == nil || !*isAdvanced
+// ringOffsets says whether the kernel advances the offset of an io_uring call. Where it does not, it sends the rest of a
+// call with a short count, and the next call at offset -1, to the first offset again. Linux 6.1 and 6.12 have that defect
+// with O_DIRECT, and some builds of 7.3 always.
+type ringOffsets struct {
+	// measured is closed once measure has returned.
+	measured chan struct{}
+	// isAdvanced has the results by the flag O_DIRECT.
+	isAdvanced atomic.Pointer[map[uint32]bool]
 }
 
-// measureRingOffset sets advancesRingOffset. It fails if this process may not use io_uring.
-func (p *prober) measureRingOffset(ctx context.Context) error {
+// areAdvanced reports whether a descriptor with openFlags lacks the defect. If measure has failed, the kernel's version decides.
+func (o *ringOffsets) areAdvanced(ctx context.Context, openFlags uint32) bool {
+	if o.isAdvanced.Load() == nil {
+		select {
+		case <-o.measured:
+		case <-ctx.Done():
+		}
+	}
+	if isAdvanced := o.isAdvanced.Load(); isAdvanced != nil {
+		return (*isAdvanced)[openFlags&unix.O_DIRECT]
+	}
+	return openFlags&unix.O_DIRECT == 0 && isBeforeLinux73()
+}
+
+var isBeforeLinux73 = sync.OnceValue(func() bool {
+	var name unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&name) // It fails only for an invalid address.
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
+	return major < 7 || major == 7 && minor < 3
+})
+
+// measure uses a file of the probes' directory. It fails if this process may not use io_uring.
+func (o *ringOffsets) measure(ctx context.Context, p *prober) error {
+	defer close(o.measured)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout) // Its open file would make an unmount fail.
 	defer cancel()
 	lookup := func(out *fuse.EntryOut) bool {
@@ -49,20 +71,36 @@ func (p *prober) measureRingOffset(ctx context.Context) error {
 			return err
 		}
 		defer unix.Close(descriptor)
-		for _, opcode := range []uint8{ringReadOpcodes[0], ringWriteOpcodes[0]} {
-			results, err := runRingEntries(submissionEntry{opcode: opcode, descriptor: uint32(descriptor), offset: math.MaxUint64, count: 1}, make([]byte, 1))
-			if err != nil {
+		isAdvanced := map[uint32]bool{}
+		for _, flags := range []uint32{0, unix.O_DIRECT} {
+			if isAdvanced[flags], err = advancesOffset(descriptor, flags); err != nil {
 				return err
-			} else if results[0] != 1 {
-				return fmt.Errorf("io_uring opcode %d returned %d, expected 1", opcode, results[0])
 			}
 		}
-		offset, err := unix.Seek(descriptor, 0, io.SeekCurrent)
-		if err == nil {
-			advancesRingOffset.Store(new(offset == 2))
-		}
-		return err
+		o.isAdvanced.Store(&isAdvanced)
+		return nil
 	}))
+}
+
+// advancesOffset reports whether a read and a write through io_uring advance the offset of a descriptor with flags.
+func advancesOffset(descriptor int, flags uint32) (bool, error) {
+	const ringReadOpcode, ringWriteOpcode = 22, 23
+	if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, int(flags)); err != nil {
+		return false, err
+	}
+	if _, err := unix.Seek(descriptor, 0, io.SeekStart); err != nil {
+		return false, err
+	}
+	for _, opcode := range []uint8{ringReadOpcode, ringWriteOpcode} {
+		results, err := runRingEntries(submissionEntry{opcode: opcode, descriptor: uint32(descriptor), offset: math.MaxUint64, count: 1}, make([]byte, 1))
+		if err != nil {
+			return false, err
+		} else if results[0] != 1 {
+			return false, fmt.Errorf("io_uring opcode %d returned %d, expected 1", opcode, results[0])
+		}
+	}
+	offset, err := unix.Seek(descriptor, 0, io.SeekCurrent)
+	return offset == 2, err
 }
 
 // buildRingProbeReply answers every request on ringProbeFileID but FORGET. ENOSYS would disable the opcode for all files.

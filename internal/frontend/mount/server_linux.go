@@ -63,7 +63,7 @@ type fileSystem struct {
 	writeParts *lru.Cache[writerKey, writePart]
 
 	// fileLookups has the last regular file that each thread has looked up.
-	fileLookups *lru.Cache[fileLookupKey, lookupResult]
+	fileLookups *lru.Cache[uint32, lookupResult]
 	// incompleteNames has the names of the files that lost buffered writes before the kernel forgot them.
 	incompleteNames *lru.Cache[format.FileID, []entryKey]
 
@@ -82,9 +82,8 @@ type fileSystem struct {
 	// lockWaitSlots bounds the waits for a lock.
 	lockWaitSlots *semaphore.Weighted
 	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
-	exitReleases sync.Map
-	// requestSize is the size of the largest READ or WRITE.
-	requestSize      int
+	exitReleases     sync.Map
+	ringOffsets      ringOffsets
 	anonymousWarning sync.Once
 }
 
@@ -117,8 +116,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		RawFileSystem:   fuse.NewDefaultRawFileSystem(),
 		volume:          buffered.New(volume, options.WriteBack),
 		prefetcher:      prefetch.New(volume),
+		ringOffsets:     ringOffsets{measured: make(chan struct{})},
 		options:         options,
-		requestSize:     getRequestSize(),
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		nodes:           newNodeTable(root, options.Owner),
 		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
@@ -132,7 +131,7 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
-	f.fileLookups, _ = lru.New[fileLookupKey, lookupResult](maxTrackedCallers)
+	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
 	if needsPermissionChecks(options) {
 		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
@@ -176,8 +175,8 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
 	}
 	// A watchdog that is still starting would keep the connection open after SIGKILL, and so block this probe for ever.
-	if err := s.prober.measureRingOffset(ctx); err != nil {
-		s.logger.Debug("the offsets of io_uring were not measured, so its guards stay on", "error", err)
+	if err := f.ringOffsets.measure(ctx, s.prober); err != nil {
+		s.logger.Debug("the offsets of io_uring were not measured, so the kernel's version decides", "error", err)
 	}
 	if f.cache.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"testing"
 	"time"
 
@@ -112,28 +111,4 @@ func TestIdleMountWithMappingSendsLittle(t *testing.T) {
 	time.Sleep(intervalSeconds * time.Second)
 	byteCount := getWrittenByteCount() - initialCount
 	knownbug.ExpectIntermittentFailure(t, "map2", func(t require.TestingT) { require.Less(t, byteCount, intervalSeconds*maxBytesPerSecond) })
-}
-
-func testAnonymousCallerReadsFile(f *fixture) {
-	f.writeFile(f.onB("file"), "contents")
-	_, err := os.ReadFile(f.onA("file"))
-	knownbug.ExpectFailure(f, "doc4", func(t require.TestingT) { require.NoError(t, err) })
-}
-
-func testUntracedAppendOfOneRequest(f *fixture) {
-	_, err := unix.Write(int(f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND).Fd()), make([]byte, 1_044_481))
-	knownbug.ExpectIntermittentFailure(f, "doc4", func(t require.TestingT) { require.NoError(t, err) }) // fs.fuse.max_pages_limit can raise the limit.
-}
-
-func testUntracedSequentialReadAfterOverwrite(f *fixture) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	f.writeFile(f.onB("file"), repeatByte('a', 2*requestSize))
-	a, b := f.openOnBothMounts("file")
-	buffer := make([]byte, requestSize)
-	_, err := unix.Pread(int(a.Fd()), buffer, 0)
-	require.NoError(f, err)
-	f.writeAt(b, "b", 0)
-	_, err = unix.Pread(int(a.Fd()), buffer, requestSize)
-	knownbug.ExpectIntermittentFailure(f, "doc4", func(t require.TestingT) { require.NoError(t, err) })
 }

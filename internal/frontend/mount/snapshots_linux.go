@@ -50,8 +50,6 @@ type snapshotNode struct {
 	view                *client.Volume
 	info                namespace.Info
 	nodeID, lookupCount uint64
-	readGuard           continuationGuard
-	transfers           transferHistory
 }
 
 func (n *snapshotNode) getKey() snapshotNodeKey {
@@ -203,7 +201,9 @@ func (h *snapshotHandler) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *
 	case h.getNode(in.NodeId).info.CheckContents() != nil:
 		return fuse.EIO
 	}
-	out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	n := h.getNode(in.NodeId)
+	opened := &openHandle{fileID: n.info.ID, inodeNumber: n.getKey().getInodeNumber()}
+	out.Fh, out.OpenFlags = h.handles.add(opened), fuse.FOPEN_DIRECT_IO
 	return fuse.OK
 }
 
@@ -211,18 +211,26 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 	if !isSnapshotNode(in.NodeId) {
 		return h.probeHandler.Read(interrupt, in, buffer)
 	}
-	n := h.getNode(in.NodeId)
-	return h.guardRead(&n.readGuard, &n.transfers, n.getKey().getInodeNumber(), in, func() (fuse.ReadResult, fuse.Status) { return h.readSnapshot(interrupt, in, buffer) })
-}
-
-func (h *snapshotHandler) readSnapshot(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	var byteCount int
 	status := h.handleNode(interrupt, &in.InHeader, func(ctx context.Context, n *snapshotNode) (err error) {
 		if byteCount, err = n.view.ReadAt(ctx, n.info.ID, buffer[:in.Size], int64(in.Offset)); err != nil {
 			return err
 		}
-		return h.cache.storeIntoMappings(ctx, &openHandle{fileID: n.info.ID}, in, buffer[:byteCount])
+		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+			return nil
+		}
+		opened := h.handles.get(in.Fh)
+		if byteCount > 0 {
+			err = opened.checkRead(ctx, describeRead(opened, in), &h.ringOffsets, false)
+		}
+		if err != nil {
+			return err
+		}
+		return h.cache.storeIntoMappings(ctx, opened, in, buffer[:byteCount])
 	})
+	if opened := h.handles.get(in.Fh); in.ReadFlags&fuse.READ_LOCKOWNER != 0 && (status != fuse.OK || byteCount < int(in.Size)) {
+		opened.recordShortCall(h.lifetime, describeRead(opened, in), &h.ringOffsets)
+	}
 	if status != fuse.OK {
 		return nil, status
 	}

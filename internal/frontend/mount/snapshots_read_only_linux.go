@@ -151,6 +151,8 @@ func (h *snapshotHandler) CopyFileRange(interrupt <-chan struct{}, in *fuse.Copy
 func (h *snapshotHandler) Release(interrupt <-chan struct{}, in *fuse.ReleaseIn) {
 	if !isSnapshotNode(in.NodeId) {
 		h.probeHandler.Release(interrupt, in)
+	} else {
+		h.handles.handles.Delete(in.Fh) // It has no hold.
 	}
 }
 

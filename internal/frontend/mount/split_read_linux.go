@@ -16,15 +16,7 @@ import (
 const errEndOfCall = errnoError(syscall.EINTR)
 
 // readPart is a thread's last read request that its next one may continue.
-type readPart struct {
-	handleID, end, generation uint64
-	// writeCount is node.finishedWriteCount before the request.
-	writeCount uint64
-	// isShort is set if the request reached the end of the file. Only io_uring continues such a call.
-	isShort, mayBeFull bool
-	// digests covers every reply up to end that can belong to the same call. It is empty if there are too many.
-	digests []readDigest
-}
+type readPart struct{ handleID, end, generation uint64 }
 
 // findPreviousRead returns the thread's readPart that ends where a request starts, or nil.
 func (f *fileSystem) findPreviousRead(in *fuse.ReadIn) *readPart {
@@ -34,41 +26,16 @@ func (f *fileSystem) findPreviousRead(in *fuse.ReadIn) *readPart {
 	return nil
 }
 
-// recordReadPart precedes a reply with data from generation, or a refusal if data is empty.
-func (f *fileSystem) recordReadPart(opened *openHandle, in *fuse.ReadIn, previous *readPart, data []byte, generation, writeCount uint64) {
-	isShort := len(data) < int(in.Size)
-	f.readParts.Remove(in.Pid)
-	if in.Pid == 0 || len(data) == 0 || !isShort && len(data) < minSplitSize {
-		return
-	}
-	part := &readPart{in.Fh, in.Offset + uint64(len(data)), generation, writeCount, isShort, f.mayBeFull(in.Size), nil}
-	if !f.options.AllowUntraced {
-		part.digests = f.appendDigest(previous, data)
-	} else if isShort {
-		if previous != nil && !previous.isShort { // It has no digests.
-			previous = nil
-		}
-		part.digests = f.appendDigest(previous, data)
-	}
-	if isShort {
-		opened.shortReads.addRead(shortRead{*part, in.Size - uint32(len(data))})
-	} else {
-		f.readParts.Add(in.Pid, part)
-	}
-}
-
 // joinedRead is the data of a whole call. It holds cap(data) of fileSystem.joinedReadBytes.
 type joinedRead struct {
-	call readCall
-	// callSize is the byte count that the call asks for.
-	callSize uint64
-	data     []byte
+	call dataCall
+	data []byte
 }
 
 // restartRead serves a later request of call, after the file has changed.
-func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn, call readCall, buffer []byte) (int, error) {
-	buffers, callSize := call.readBuffers(in.Pid)
-	size := min(callSize, maxJoinedSize)
+func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn, call dataCall, buffer []byte) (int, error) {
+	buffers, _ := call.readBuffers(in.Pid)
+	size := min(call.size, maxJoinedSize)
 	if size <= in.Offset-call.offset || !f.joinedReadBytes.TryAcquire(int64(size)) {
 		return 0, errEndOfCall
 	}
@@ -78,13 +45,13 @@ func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fu
 		f.joinedReadBytes.Release(int64(size))
 		return 0, errEndOfCall
 	}
-	return f.serveJoinedRead(opened, in, &joinedRead{call, callSize, data[:byteCount]}, buffer), nil
+	return f.serveJoinedRead(opened, in, &joinedRead{call, data[:byteCount]}, buffer), nil
 }
 
 // serveJoinedRead serves a request from joined, which it keeps if another request of the call will follow.
 func (f *fileSystem) serveJoinedRead(opened *openHandle, in *fuse.ReadIn, joined *joinedRead, buffer []byte) int {
 	byteCount := copy(buffer, joined.data[in.Offset-joined.call.offset:])
-	if byteCount == len(buffer) && in.Offset+uint64(byteCount) < joined.call.offset+joined.callSize {
+	if byteCount == len(buffer) && in.Offset+uint64(byteCount) < joined.call.offset+joined.call.size {
 		opened.joinedReads.Store(in.Pid, joined)
 	} else {
 		f.releaseJoinedRead(joined)

@@ -15,16 +15,12 @@ import (
 // requests then have no effect (journal/split-writes.md). A request that is not known to be the first applies only its
 // own data. The data never decides which request it is, since it can repeat.
 
-const (
-	// minSplitSize is the least data in a request that is not the last of its call: one byte in each page.
-	minSplitSize = 256
-	// maxJoinedSize bounds the count of a traced write or of a joinedRead, and the memory of all calls of either kind.
-	maxJoinedSize = 256 << 20
-)
+// maxJoinedSize bounds the count of a traced write or of a joinedRead, and the memory of all calls of either kind.
+const maxJoinedSize = 256 << 20
 
 // callRemainder is the part of a call that the kernel has yet to send, at the kernel's offsets.
 type callRemainder struct {
-	call        writeCall
+	call        dataCall
 	offset, end uint64
 	// limit is the offset, at most end, at which the mount ends the call.
 	limit       uint64
@@ -48,11 +44,10 @@ func (s *splitWrites) takeRemainder(ctx context.Context, opened *openHandle, in 
 		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	call, isTraced := traceWrite(ctx, opened, in)
-	if remainder.call.isSubmitted && call.number == unix.SYS_IO_SUBMIT { // Another thread has reused a completed control block.
-		isTraced = false
-	}
-	if isTraced && (writeCall(call) != remainder.call || !remainder.call.isAppend(in.Flags) && remainder.call.startsAt(in.Pid, in.Offset)) {
+	call, isTraced := describeWrite(opened, in).traceCall(ctx)
+	// Another thread can have reused a completed control block of io_submit.
+	isVisible := call.systemCall != systemCall{} && (!remainder.call.isSubmitted || call.number != unix.SYS_IO_SUBMIT)
+	if isVisible && call.systemCall != remainder.call.systemCall || isTraced && !call.isAppend && call.offset == in.Offset {
 		return nil
 	}
 	return &remainder
@@ -69,9 +64,6 @@ type writePart struct {
 	end uint64
 	// mayBeAppend is set if a trace of the next request could find that the same call appends.
 	mayBeAppend bool
-	mayBeFull   bool
-	// watch is nil unless checkUntracedWrite can need it.
-	watch *returnWatch
 }
 
 // requestPosition is what the mount knows of a direct WRITE before it traces the call.
@@ -95,23 +87,22 @@ func (f *fileSystem) takePreviousPart(in *fuse.WriteIn) *writePart {
 }
 
 // recordPart follows a request that was applied without a callRemainder.
-func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool, watch *returnWatch) {
+func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
 	if in.Size >= minSplitSize {
-		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend, f.mayBeFull(in.Size), watch})
+		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend})
 	}
 }
 
 // applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
-func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call writeCall, data []byte, previous *writePart) error {
-	isAppend := call.isAppend(in.Flags)
-	buffers, size := systemCall(call).readBuffers(in.Pid)
+func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call dataCall, data []byte, previous *writePart) error {
+	isAppend, size := call.isAppend, call.size
 	switch {
 	case size == uint64(len(data)):
 	case isAppend && previous != nil && previous.mayBeAppend:
 		// The arguments of an append have no offset, so this request can be any part. A later one ends the call.
 		return errnoError(syscall.EINTR)
-	case size > uint64(len(data)) && (isAppend || call.startsAt(in.Pid, in.Offset)):
+	case size > uint64(len(data)) && (isAppend || call.offset == in.Offset):
 		size = min(size, max(readFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
 	default:
 		size = 0
@@ -122,6 +113,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			return err
 		}
 		defer f.joinedBytes.Release(int64(joinedSize))
+		buffers, _ := call.readBuffers(in.Pid)
 		// Another thread can have changed the buffers since the kernel read them.
 		if whole := make([]byte, joinedSize); readMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
 			data = whole
@@ -131,7 +123,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 		return err
 	}
 	if size < uint64(in.Size) {
-		f.recordPart(in, isAppend, nil)
+		f.recordPart(in, isAppend)
 	}
 	opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
 	return nil
@@ -140,7 +132,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
 func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) error {
 	if !remainder.isCommitted {
-		if err := opened.file.Apply(ctx, newChange(data, in.Offset, remainder.call.isAppend(in.Flags))); err != nil {
+		if err := opened.file.Apply(ctx, newChange(data, in.Offset, remainder.call.isAppend)); err != nil {
 			return err
 		}
 	}

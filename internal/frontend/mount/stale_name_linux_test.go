@@ -26,9 +26,9 @@ func runOnMountVariants(t *testing.T, cases map[string]func(*fixture)) {
 	rootA := startMount(t, cluster).path
 	for variant, rootB := range map[string]string{
 		"default":              startMount(t, cluster).path,
-		"untraceable":          startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags()).path,
+		"untraceable":          startUntracedMount(t, cluster).path,
 		"buffered":             startMount(t, cluster, "--write-back").path,
-		"buffered untraceable": startMountWithCloneFlags(t, cluster, getUntraceableCloneFlags(), "--write-back").path,
+		"buffered untraceable": startUntracedMount(t, cluster, "--write-back").path,
 	} {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
@@ -37,14 +37,6 @@ func runOnMountVariants(t *testing.T, cases map[string]func(*fixture)) {
 			}
 		})
 	}
-}
-
-// getUntraceableCloneFlags hides all callers from a mount of root. Yama does that for other users.
-func getUntraceableCloneFlags() uintptr {
-	if os.Geteuid() == 0 {
-		return syscall.CLONE_NEWPID
-	}
-	return 0
 }
 
 // raceRenames runs the same rename on both mounts, each after a random delay.

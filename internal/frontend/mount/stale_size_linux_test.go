@@ -15,23 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
-
-// This test is not parallel: another test's stalled page fault can stop the process, and a late retry gets EINTR (file1).
-func TestRetryOfContendedAppendFlag(t *testing.T) {
-	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
-		"ContendedAppendFlag":     testContendedAppendFlag,
-		"AppendFlagBesideBusyLog": testAppendFlagBesideBusyLog,
-	})
-}
 
 func TestStaleKernelSize(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"AppendFlag":                         testAppendFlag,
-		"LateRetryOfAppendFlag":              testLateRetryOfAppendFlag,
+		"ContendedAppendFlag":                testContendedAppendFlag,
+		"AppendFlagBesideBusyLog":            testAppendFlagBesideBusyLog,
 		"AppendFlagAfterStatAndTruncate":     testAppendFlagAfterStatAndTruncate,
 		"AsynchronousAppendFlag":             testAsynchronousAppendFlag,
 		"NoAppendFlag":                       testNoAppendFlag,
@@ -49,7 +40,6 @@ func TestStaleKernelSize(t *testing.T) {
 
 func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 	t.Parallel()
-	allowLoss(t, lostUntracedWrites) // known11
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"AppendFlag":                     testAppendFlag,
 		"AsynchronousAppendFlag":         testAsynchronousAppendFlag,
@@ -57,7 +47,6 @@ func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 		"OverwriteAtStaleSize":           testOverwriteAtStaleSize,
 		"DisjointRegions":                testDisjointRegions,
 		"BufferedAppendFlag":             testBufferedAppendFlag,
-		"RetriedAppendFlagIsCommitted":   testRetriedAppendFlagIsCommitted,
 		"SubmittedAppendFlagIsKept":      testSubmittedAppendFlagIsKept,
 		"BufferedOverwrites":             testBufferedOverwrites,
 		"BufferedWritesIntoHole":         testBufferedWritesIntoHole,
@@ -69,12 +58,8 @@ func TestStaleKernelSizeWithWriteBack(t *testing.T) {
 func testBufferedAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, writeWithFlags(a, "a", 0, unix.RWF_APPEND))
-	require.NoError(f, retryOnce(func() error { return writeWithFlags(b, "b", 0, unix.RWF_APPEND) }))
-	if err := a.Close(); err != nil {
-		require.ErrorIs(f, err, syscall.EIO)
-		f.requireContents("file", "b")
-		return
-	}
+	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
+	require.NoError(f, a.Close())
 	require.Contains(f, []string{"ab", "ba"}, readFile(f.T, b.Name()))
 }
 
@@ -83,7 +68,7 @@ func testBufferedOverwrites(f *fixture) {
 	f.writeFile(f.onB("file"), "bb")
 	a, b := f.openOnBothMounts("file")
 	f.writeAt(b, "bb", 2)
-	f.writeAt(a, "a", 0)
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "a", 0, 0) })
 	f.writeAt(a, "a", 2)
 	require.NoError(f, a.Sync())
 	f.requireContents("file", "abab")
@@ -97,13 +82,8 @@ func testBufferedWritesIntoHole(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, writeWithFlags(a, "aa", 0, 0))
 	require.NoError(f, writeWithFlags(b, "b", 5, 0))
-	require.NoError(f, writeWithFlags(a, "aa", 2, 0))
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "aa", 2, 0) })
 	allowForks()
-	if f.isUntraceable { // Both writes can be appends, so the batch is refused.
-		require.ErrorIs(f, a.Close(), syscall.EIO)
-		f.requireContents("file", "\x00\x00\x00\x00\x00b")
-		return
-	}
 	require.NoError(f, a.Sync())
 	f.requireContents("file", "aaaa\x00b")
 }
@@ -114,20 +94,12 @@ func writeWithFlags(file *os.File, data string, offset int64, flags int) error {
 	return err
 }
 
-// retryOnce repeats a call that fails with EINTR. The second call must not.
-func retryOnce(call func() error) error {
-	if err := call(); !errors.Is(err, syscall.EINTR) {
-		return err
-	}
-	return call()
-}
-
 // submitWrite writes one byte through io_submit(2), and returns the error of its completion.
 func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64, flags uint32) error {
 	var aioContext uintptr
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0)
 	require.Zero(f, errno)
-	// io_destroy waits for RCU grace periods, which must not delay the retry of an EINTR.
+	// io_destroy waits for RCU grace periods.
 	defer func() { go unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0) }() //nolint:errcheck // It fails only for an invalid context.
 	// A struct iocb with IOCB_CMD_PWRITE, on a little-endian machine.
 	request := &struct {
@@ -153,11 +125,11 @@ func (f *fixture) submitWrite(file *os.File, buffer *byte, offset uint64, flags 
 func testAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for range 20 {
-		require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "a", 0, unix.RWF_APPEND) }))
+		require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
+		f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "a", 0, unix.RWF_APPEND) })
 		require.NoError(f, a.Sync())
-		require.NoError(f, retryOnce(func() error { return writeWithFlags(b, "b", 0, unix.RWF_APPEND) }))
 	}
-	f.requireContents("file", strings.Repeat("ab", 20))
+	f.requireContents("file", strings.Repeat("ba", 20))
 }
 
 func testContendedAppendFlag(f *fixture) {
@@ -167,44 +139,27 @@ func testContendedAppendFlag(f *fixture) {
 	for writer, file := range []*os.File{a, b} {
 		writers.Go(func() (err error) {
 			for index := 0; index < recordCount && err == nil; index++ {
-				err = retryOnce(func() error { return writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND) })
+				err = reopenWhileRefused(file, func() error { return writeWithFlags(file, formatRecord(writer, index), 0, unix.RWF_APPEND) })
 			}
 			return err
 		})
 	}
 	require.NoError(f, writers.Wait())
-	f.requireRecords("log", []int{recordCount, recordCount})
+	f.requireRecords([]int{recordCount, recordCount})
 }
 
 func testAppendFlagBesideBusyLog(f *fixture) {
-	const recordCount = 10
 	f.openContendedLog()
-	log := f.openFile(f.onA("log"), os.O_WRONLY)
-	for range recordCount {
-		require.NoError(f, retryOnce(func() error { return f.submitWrite(log, unsafe.StringData("x"), 0, unix.RWF_APPEND) }))
+	log, recordCount := f.openFile(f.onA("log"), os.O_WRONLY), 0
+	for range 10 {
+		if f.isApplied(log, f.submitWrite(log, unsafe.StringData("x"), 0, unix.RWF_APPEND)) {
+			recordCount++
+		}
 	}
 	contents := make([]byte, f.statPath(log.Name()).Size)
-	_, err := f.openFile(log.Name(), os.O_RDONLY).ReadAt(contents, 0)
+	_, err := f.openFile(f.onB("log"), os.O_RDONLY).ReadAt(contents, 0)
 	require.NoError(f, err)
 	require.Equal(f, repeatByte('x', recordCount), strings.ReplaceAll(string(contents), ".", ""))
-}
-
-// testLateRetryOfAppendFlag retries only after B's append, which waits until A's lease has expired.
-func testLateRetryOfAppendFlag(f *fixture) {
-	a, b := f.openOnBothMounts("log")
-	f.writeString(b, "b")
-	if !f.isUntraceable {
-		skipUnlessMountsMayTrace(f.T)
-		require.NoError(f, f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND))
-		f.requireContents("log", "ba")
-		return
-	}
-	require.ErrorIs(f, f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND), syscall.EINTR)
-	f.writeString(b, "b")
-	err := f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND)
-	knownbug.ExpectFailure(f, "file1", func(t require.TestingT) { require.NoError(t, err) })
-	require.ErrorIs(f, err, syscall.EINTR)
-	f.requireContents("log", "bb")
 }
 
 // The stat hides whether the first call has returned, so the second may be a later part of it.
@@ -216,35 +171,8 @@ func testAppendFlagAfterStatAndTruncate(f *fixture) {
 	require.NoError(f, appendRecord())
 	f.statPath(a.Name())
 	require.NoError(f, b.Truncate(0))
-	err := retryOnce(appendRecord)
-	if f.isUntraceable {
-		knownbug.ExpectFailure(f, "file1", func(t require.TestingT) { require.NoError(t, err) })
-		require.ErrorIs(f, err, syscall.EINTR)
-		err = appendRecord()
-	}
-	require.NoError(f, err)
+	f.runAfterForeignChange(a, appendRecord)
 	f.requireContents("log", repeatByte('a', 1000))
-}
-
-// A buffered retry would fail at its commit if B appended first.
-func testRetriedAppendFlagIsCommitted(f *fixture) {
-	a, b := f.openOnBothMounts("log")
-	appendByte := func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }
-	if !f.isUntraceable { // Only io_uring then needs a retry.
-		skipUnlessRingIsAvailable(f.T)
-		appendByte = func() error {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			_, err := runRingOperation(ringOperation{opcode: ringWriteOpcode, descriptor: int32(a.Fd()), count: 1, flags: unix.RWF_APPEND}, []byte("a"))
-			return err
-		}
-	}
-	f.writeString(b, "b")
-	require.ErrorIs(f, appendByte(), syscall.EINTR)
-	require.NoError(f, appendByte())
-	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
-	require.NoError(f, a.Sync())
-	f.requireContents("log", "bab")
 }
 
 // A traced append needs no retry, so it is buffered and gets its offset at its commit. The mount's timer or the
@@ -252,7 +180,7 @@ func testRetriedAppendFlagIsCommitted(f *fixture) {
 func testSubmittedAppendFlagIsKept(f *fixture) {
 	a, b := f.openOnBothMounts("log")
 	f.writeString(b, "b")
-	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) }))
+	f.runAfterForeignChange(a, func() error { return f.submitWrite(a, unsafe.StringData("a"), 0, unix.RWF_APPEND) })
 	require.NoError(f, writeWithFlags(b, "b", 0, unix.RWF_APPEND))
 	expected := "bab"
 	if !f.isUntraceable && strings.HasPrefix(readFile(f.T, b.Name()), "bb") {
@@ -265,7 +193,7 @@ func testSubmittedAppendFlagIsKept(f *fixture) {
 func testAsynchronousAppendFlag(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	f.writeString(b, "from B")
-	require.NoError(f, retryOnce(func() error { return f.submitWrite(a, unsafe.StringData("x"), 0, unix.RWF_APPEND) }))
+	f.runAfterForeignChange(a, func() error { return f.submitWrite(a, unsafe.StringData("x"), 0, unix.RWF_APPEND) })
 	require.NoError(f, a.Sync())
 	f.requireContents("file", "from Bx")
 }
@@ -285,13 +213,13 @@ func testNoAppendFlag(f *fixture) {
 func testOverwriteAtStaleSize(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	f.writeString(b, "from B")
-	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 0, 0) }))
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "F", 0, 0) })
 	require.NoError(f, writeWithFlags(a, "R", 1, 0))
 	require.NoError(f, a.Sync())
 
 	// The same data at the next stale size is no retry.
 	f.writeString(b, ", twice")
-	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "F", 6, 0) }))
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "F", 6, 0) })
 	require.NoError(f, a.Sync())
 	f.requireContents("file", "FRom BF twice")
 }
@@ -301,10 +229,7 @@ func testDisjointRegions(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for index := range int64(recordCount) {
 		require.NoError(f, writeWithFlags(b, repeatByte('b', recordSize), (recordCount+index)*recordSize, 0))
-		if f.isUntraceable && index == 0 {
-			require.ErrorIs(f, writeWithFlags(a, repeatByte('a', recordSize), 0, 0), syscall.EINTR)
-		}
-		require.NoError(f, writeWithFlags(a, repeatByte('a', recordSize), index*recordSize, 0))
+		f.runAfterForeignChange(a, func() error { return writeWithFlags(a, repeatByte('a', recordSize), index*recordSize, 0) })
 	}
 	require.NoError(f, a.Sync())
 	f.requireContents("file", repeatByte('a', recordCount*recordSize)+repeatByte('b', recordCount*recordSize))
@@ -332,12 +257,12 @@ func testAppendsRaceWithStatAndTruncate(f *fixture) {
 	f.repeatCalls(
 		func() error { _, err := a.Stat(); return err },
 		func() error { _, err := os.Stat(a.Name()); return err },
-		func() error { _, err := a.WriteAt([]byte("x"), 100); return err },
+		func() error { return f.ignoreRefusal(writeWithFlags(a, "x", 100, 0)) },
 		func() error { return os.WriteFile(a.Name(), nil, 0o644) },
 		func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) },
 	)
 	for index := range 50 {
-		require.NoError(f, writeWithFlags(log, formatRecord(0, index), 0, 0))
+		f.isApplied(log, writeWithFlags(log, formatRecord(0, index), 0, 0))
 	}
 }
 

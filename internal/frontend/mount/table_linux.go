@@ -8,7 +8,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -31,11 +30,8 @@ type node struct {
 	// anonymousEntry is the name of an alias that an anonymous thread has looked up.
 	anonymousEntry atomic.Pointer[dentry]
 	names          nameHistory
-	lastAppend     atomic.Pointer[appendPart]
-	// changeCount counts the replies whose calls can report IN_MODIFY: see returnWatch.
-	changeCount atomic.Uint64
-	// startedWriteCount and finishedWriteCount count direct WRITE requests.
-	startedWriteCount, finishedWriteCount atomic.Uint64
+	// reportedGeneration is the plaintext generation of the last entry or reply to GETATTR.
+	reportedGeneration atomic.Uint64
 	// hasLostCapability is set from the kernel's removal of capabilityAttribute until the SETATTR of the same call.
 	hasLostCapability atomic.Bool
 	// dentries, lookupCount and wasProbed are guarded by nodeTable.mutex.
@@ -51,9 +47,7 @@ type node struct {
 	probedChangeCount uint64
 	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate: see open_truncate_linux.go.
 	newHandles sync.Map
-	// endLease is set from a write's EINTR until the next change or close.
-	endLease atomic.Pointer[content.EndLease]
-	lockUses lockUses
+	lockUses   lockUses
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
 	pages        pageGate
@@ -200,18 +194,19 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 // openHandle is an open file or directory.
 type openHandle struct {
 	fileID format.FileID
+	// inodeNumber is st_ino, for a regular file.
+	inodeNumber uint64
 	// openerID is the thread that opened a file.
 	openerID uint32
 	openTime logicalTime
-	// displacedSize is the size that displaceKernelSize would set for the last write that got EINTR.
-	displacedSize atomic.Uint64
-	splitWrites   splitWrites
-	copyProgress  atomic.Pointer[copyProgress]
+	// openGeneration is the plaintext generation whose size the kernel had at the open.
+	openGeneration uint64
+	// mayRepeatOffset is set if io_uring may send a request at the offset of an earlier one: see ringOffsets.
+	mayRepeatOffset atomic.Bool
+	splitWrites     splitWrites
+	copyProgress    atomic.Pointer[copyProgress]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
-	joinedReads           sync.Map
-	shortReads            shortReadSet
-	readGuard, writeGuard continuationGuard
-	transfers             transferHistory
+	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.

@@ -1,14 +1,15 @@
 package mount
 
-// Ordinary programs get wrong results from a mount that may trace none of them, so that needs Options.AllowUntraced
-// (journal/bugs/known11-untraced-callers.md).
+// A mount that may not trace ordinary programs could share no file between clients (untraced_linux.go), so it does not start.
 
 import (
+	"cmp"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -29,45 +30,60 @@ type traceEnvironment struct {
 	hasCapability bool
 	// hasCapableRootParent is set if the process is root's, and its parent has CAP_SYS_PTRACE.
 	hasCapableRootParent bool
+	// isCapabilityBounded is set if the bounding set lacks CAP_SYS_PTRACE, so that sudo cannot grant it.
+	isCapabilityBounded bool
 }
 
-// CheckTraceRight fails if a mount by this process may not trace ordinary callers, unless options.AllowUntraced is set.
+// CheckTraceRight fails if a mount by this process may not trace ordinary callers. Its error has the command that
+// repeats this process with the right to.
 func CheckTraceRight(options Options) error {
 	text, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope") // Without Yama it is missing.
 	yamaScope, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 	hasCapableRootParent := os.Geteuid() == 0 && readStatusField(uint32(os.Getppid()), "CapPrm", 16)&(1<<unix.CAP_SYS_PTRACE) != 0
-	return traceEnvironment{yamaScope, hasTraceCapability(), hasCapableRootParent}.checkOptions(options)
+	boundingBit, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_SYS_PTRACE, 0, 0, 0)
+	return traceEnvironment{yamaScope, hasTraceCapability(), hasCapableRootParent, boundingBit == 0}.checkOptions(options)
 }
 
 func (e traceEnvironment) checkOptions(options Options) error {
 	var cause string
-	remedy := "start the unit blindfs-mount@USER, which has that capability, or pass"
+	remedy := "mount with: " + buildCapableCommand()
 	switch {
-	case options.AllowUntraced:
 	case e.yamaScope >= yamaNoAttach:
-		cause, remedy = "kernel.yama.ptrace_scope is 3, which also applies to the unit blindfs-mount@USER", "pass"
+		cause, remedy = "kernel.yama.ptrace_scope is 3", "set it to 2 or less in /etc/sysctl.d, and reboot"
 	case e.hasCapability:
+		return nil
 	case e.yamaScope > 0:
 		cause = "kernel.yama.ptrace_scope is not 0 and it lacks CAP_SYS_PTRACE"
 	case options.AllowOther:
 		cause = "--allow-other admits other users and it lacks CAP_SYS_PTRACE"
 	case e.hasCapableRootParent:
 		cause = "it lacks the CAP_SYS_PTRACE of root's other processes"
-	}
-	if cause == "" {
+	default:
 		return nil
 	}
-	return errcode.New(errcode.InvalidArgument, "the mount may not trace its callers, because %s; %s --allow-untraced to accept that "+
-		"calls above 1 MiB are not atomic and that a write can fail with EINTR after another client has changed the file's size", cause, remedy)
+	if e.isCapabilityBounded && e.yamaScope < yamaNoAttach {
+		remedy = "add that capability to its bounding set, as docker run --cap-add SYS_PTRACE does"
+	}
+	return errcode.New(errcode.InvalidArgument, "the mount may not trace its callers, because %s; %s", cause, remedy)
+}
+
+// buildCapableCommand returns a shell command that repeats this process as the same user, with CAP_SYS_PTRACE.
+func buildCapableCommand() string {
+	executable, _ := os.Executable() // sudo has its own PATH.
+	return shellescape.QuoteCommand(append([]string{
+		"sudo", "--preserve-env=HOME,XDG_CONFIG_HOME,BLINDFS_CONFIG,BLINDFS_PASSPHRASE_FILE",
+		"setpriv", "--reuid=" + strconv.Itoa(os.Getuid()), "--regid=" + strconv.Itoa(os.Getgid()), "--init-groups",
+		"--inh-caps=+sys_ptrace", "--ambient-caps=+sys_ptrace", cmp.Or(executable, os.Args[0]),
+	}, os.Args[1:]...))
 }
 
 // checkAnonymousCaller refuses a request of a thread outside the mount's PID namespace.
 func (f *fileSystem) checkAnonymousCaller(header *fuse.InHeader) error {
-	if header.Pid != 0 || f.options.AllowUntraced {
+	if header.Pid != 0 {
 		return nil
 	}
 	f.anonymousWarning.Do(func() {
-		f.logger.Warn("callers outside the mount's PID namespace cannot be traced, and get EPERM for files unless the mount has --allow-untraced")
+		f.logger.Warn("callers outside the mount's PID namespace cannot be traced, and get EPERM for files")
 	})
 	return errnoError(syscall.EPERM)
 }

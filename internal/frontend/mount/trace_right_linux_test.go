@@ -25,6 +25,5 @@ func TestTraceEnvironmentDecidesWhetherAMountStarts(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expectedCause)
 		}
-		require.NoError(t, test.environment.checkOptions(Options{AllowOther: test.allowOther, AllowUntraced: true}))
 	}
 }

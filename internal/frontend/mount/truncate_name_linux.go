@@ -10,19 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-type fileLookupKey struct {
-	threadID uint32
-	file     format.FileID
-}
-
-// newFileLookupKey gives the callers outside the mount's PID namespace, which all have the threadID 0, a record per file.
-func newFileLookupKey(threadID uint32, file format.FileID) fileLookupKey {
-	if threadID == 0 {
-		return fileLookupKey{file: file}
-	}
-	return fileLookupKey{threadID: threadID}
-}
-
 // withNameCheck returns the context for a mutation of the file that was found under key.
 func (f *fileSystem) withNameCheck(ctx context.Context, key entryKey) context.Context {
 	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
@@ -34,11 +21,10 @@ func (f *fileSystem) withNameCheck(ctx context.Context, key entryKey) context.Co
 // withLastLookupCheck is withNameCheck for the name by which a thread has last found file. A path through /proc/PID/fd
 // has no LOOKUP, so that name can be from an earlier call. It is used once, which lets the kernel's retry succeed.
 func (f *fileSystem) withLastLookupCheck(ctx context.Context, threadID uint32, file *node) context.Context {
-	key := newFileLookupKey(threadID, file.id)
-	lookup, _ := f.fileLookups.Peek(key)
+	lookup, _ := f.fileLookups.Peek(threadID)
 	if lookup.file != file.id {
 		return ctx
 	}
-	f.fileLookups.Remove(key)
+	f.fileLookups.Remove(threadID)
 	return f.withNameCheck(ctx, lookup.key)
 }

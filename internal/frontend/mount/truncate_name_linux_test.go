@@ -30,10 +30,6 @@ func TestTruncateByPathBesideConditionalChange(t *testing.T) {
 	checkTruncateBesideRepeatedChanges(f, volume)
 	f.rootA = startMount(t, f.cluster, "--write-back").path
 	checkBufferedTruncateBesideChange(f, volume)
-	if os.Geteuid() == 0 { // A new PID namespace needs root.
-		f.rootA = startMountWithCloneFlags(t, f.cluster, unix.CLONE_NEWPID).path
-		checkTruncateBesideUnrelatedLookups(f, volume)
-	}
 }
 
 func checkBufferedTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
@@ -46,20 +42,6 @@ func checkBufferedTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
 	require.NoError(f, file.Close())
 	// The batch's age, or a close in another test's child process, can commit the truncate first.
 	knownbug.ExpectIntermittentFailure(f, "recheck3", func(t require.TestingT) { require.ErrorIs(t, renameErr, blindfs.ErrModified) })
-}
-
-func checkTruncateBesideUnrelatedLookups(f *fixture, volume *blindfs.Volume) {
-	f.writeFile(f.onA("unrelated"), "")
-	ctx, cancel := context.WithCancel(f.Context())
-	var poller sync.WaitGroup
-	defer poller.Wait()
-	defer cancel()
-	poller.Go(func() {
-		for ctx.Err() == nil {
-			_, _ = os.Stat(f.onA("unrelated"))
-		}
-	})
-	checkTruncateBesideOneChange(f, volume, "/anonymous")
 }
 
 func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume, namePrefix string) {

@@ -50,25 +50,26 @@ func testAppendCountIsExact(f *fixture, recordSize, bufferCount int) {
 	for _, letter := range []byte("abcdefghij") {
 		buffers := slices.Collect(slices.Chunk(bytes.Repeat([]byte{letter}, recordSize), recordSize/bufferCount))
 		byteCount, err := unix.Writev(int(log.Fd()), buffers)
-		require.NoError(f, err)
-		require.Positive(f, byteCount)
-		byteCounts[letter] = byteCount
+		if byteCounts[letter] = 0; f.isApplied(log, err) {
+			require.Positive(f, byteCount)
+			byteCounts[letter] = byteCount
+		}
 	}
 	require.NoError(f, log.Sync())
 	contents := make([]byte, f.statPath(log.Name()).Size)
-	_, err := f.openFile(log.Name(), os.O_RDONLY).ReadAt(contents, 0)
+	_, err := f.openFile(f.onB("log"), os.O_RDONLY).ReadAt(contents, 0)
 	require.NoError(f, err)
 	for letter, byteCount := range byteCounts {
 		require.Equal(f, byteCount, bytes.Count(contents, []byte{letter}))
-		require.Equal(f, byteCount, bytes.LastIndexByte(contents, letter)+1-bytes.IndexByte(contents, letter), "span of record %c", letter)
+		require.True(f, bytes.Contains(contents, bytes.Repeat([]byte{letter}, byteCount)), "record %c is not contiguous", letter)
 	}
 }
 
 func testConsecutiveAppendsSucceed(f *fixture) {
 	log := f.openContendedLog()
 	for range 100 {
-		require.NoError(f, writeWithFlags(log, repeatByte('a', 1000), 0, 0))
-		require.NoError(f, writeWithFlags(log, repeatByte('b', 1000), 0, 0))
+		f.isApplied(log, writeWithFlags(log, repeatByte('a', 1000), 0, 0))
+		f.isApplied(log, writeWithFlags(log, repeatByte('b', 1000), 0, 0))
 		f.statPath(log.Name())
 	}
 }
@@ -108,11 +109,7 @@ func testRenameWithoutReplacement(f *fixture) {
 	for index := range 100 {
 		job := fmt.Sprint("job", index)
 		f.writeFile(f.onA(job), "")
-		results := f.raceRenames(job, job+".claimed", unix.RENAME_NOREPLACE)
-		if strings.HasPrefix(f.directory, "OwnNamespace") && errors.Is(results[0], unix.EEXIST) {
-			results[0] = unix.ENOENT
-		}
-		require.ElementsMatch(f, []error{nil, unix.ENOENT}, results)
+		require.ElementsMatch(f, []error{nil, unix.ENOENT}, f.raceRenames(job, job+".claimed", unix.RENAME_NOREPLACE))
 	}
 }
 

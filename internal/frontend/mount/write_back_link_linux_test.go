@@ -13,7 +13,7 @@ import (
 func TestRenameOfDirectoryFindsAnotherClientsLinkToIncompleteFile(t *testing.T) {
 	t.Parallel()
 	allowLoss(t, lostUntracedWrites)
-	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){"Link": func(f *fixture) {
+	runWithWriteBack(t, map[string]func(*fixture){"Link": func(f *fixture) {
 		require.NoError(f, os.Mkdir(f.onA("staging"), 0o755))
 		require.ErrorIs(f, f.openWithFailingWrite("report").Close(), unix.EFBIG)
 		require.NoError(f, os.Link(f.onB("report"), f.onB("staging/report")))

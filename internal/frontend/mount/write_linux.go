@@ -11,23 +11,15 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
+func describeWrite(opened *openHandle, in *fuse.WriteIn) dataRequest {
+	// in.Flags follows fcntl(F_SETFL).
+	return dataRequest{inodeNumber: opened.inodeNumber, offset: in.Offset, threadID: in.Pid, size: in.Size, openFlags: in.Flags, isWrite: true}
+}
+
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), f.cache.writeMappedPages(f.nodes.get(in.NodeId), f.handles.get(in.Fh), in.Offset, data)
 	}
-	opened, byteCount, status := f.handles.get(in.Fh), uint32(0), fuse.Status(errEndOfCall)
-	request := directRequest{getInodeNumber(opened.fileID), in.Offset, in.Pid, in.Size, true, f.mayBeFull(in.Size)}
-	opened.writeGuard.serveRequest(f.lifetime, request, func() (int, bool) {
-		if byteCount, status = f.writeDirect(interrupt, in, request, data); status != fuse.OK {
-			return 0, true
-		}
-		opened.transfers.recordTransfer(in.Offset, int(byteCount))
-		return int(byteCount), false
-	})
-	return byteCount, status
-}
-
-func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, request directRequest, data []byte) (uint32, fuse.Status) {
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition
@@ -35,8 +27,6 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 			return err
 		}
 		file.waitForReader(ctx)
-		file.startedWriteCount.Add(1)
-		defer file.finishedWriteCount.Add(1)
 		f.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
 		position.previous = f.takePreviousPart(in)
@@ -47,14 +37,10 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 		defer func() {
 			if end == 0 && (position.previous != nil || position.remainder != nil) {
 				file.kernel.recordPossibleEnd(in.Offset)
+				opened.recordShortCall(ctx, describeWrite(opened, in), &f.ringOffsets)
 			}
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
-		if in.Flags&syscall.O_APPEND == 0 { // This follows beginWrite, which prepares for the kernel's rollback.
-			if err := f.checkRingOffset(ctx, &opened.transfers, request); err != nil {
-				return err
-			}
-		}
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 			if err := f.clearSetID(ctx, file); err != nil {
 				return err
@@ -64,7 +50,7 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 		if isSynchronous {
 			ctx = buffered.WithImmediateCommit(ctx)
 		}
-		err := f.applyWrite(ctx, file, in, data, &position)
+		err := f.applyWrite(ctx, opened, in, data, position)
 		if err == nil && isSynchronous {
 			err = opened.file.CheckCommitted(ctx)
 		}
@@ -77,48 +63,20 @@ func (f *fileSystem) writeDirect(interrupt <-chan struct{}, in *fuse.WriteIn, re
 }
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
-func (f *fileSystem) applyWrite(ctx context.Context, file *node, in *fuse.WriteIn, data []byte, position *requestPosition) (err error) {
-	opened := f.handles.get(in.Fh)
-	if !position.mayBeAtEnd || position.remainder != nil || in.Flags&syscall.O_APPEND != 0 {
-		releaseEndLease(file.endLease.Swap(nil))
-	}
+func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
 	if position.remainder != nil {
 		return f.applyLaterPart(ctx, opened, in, *position.remainder, data)
 	}
-	isAppend := in.Flags&syscall.O_APPEND != 0 // in.Flags follows fcntl(F_SETFL).
-	mayBeAppend := isAppend || position.mayBeAtEnd
-	changeCount, needsWatch := uint64(0), false
-	// Tracing slows a buffered write, so write-back skips it for one that cannot be an append, unless the kernel may have split it.
-	if !f.options.WriteBack || mayBeAppend || len(data) >= minSplitSize {
-		call, isTraced := traceWrite(ctx, opened, in)
-		if isTraced && writeCall(call).isSynchronous() {
-			releaseEndLease(file.endLease.Swap(nil))
-			return f.applyTracedWrite(ctx, opened, in, writeCall(call), data, position.previous)
-		}
-		mayBeAppend = mayBeAppend && (!isTraced || call.number == unix.SYS_IO_SUBMIT) // No traced call continues one of io_uring.
-		if err := f.checkUntracedWrite(file, in, call, position.previous); err != nil {
-			return err
-		}
-		changeCount, needsWatch = file.changeCount.Load(), f.mayBeFull(in.Size) && f.mayEndWrite(in.Pid, call)
+	call, isTraced := describeWrite(opened, in).traceCall(ctx)
+	if isTraced {
+		return f.applyTracedWrite(ctx, opened, in, call, data, position.previous)
 	}
-	switch {
-	case ctx.Err() != nil:
-		err = ctx.Err()
-	case isAppend && position.mayBeAtEnd:
-		err = f.applyUntracedAppend(ctx, file, opened, in, data)
-	case isAppend:
-		err = errnoError(syscall.EOPNOTSUPP) // This is RWF_NOAPPEND, and the answer of Linux before 6.9.
-	case position.mayBeAtEnd:
-		err = f.applyAmbiguousWrite(ctx, file, opened, in, data, position)
-	default:
-		err = opened.file.Apply(ctx, content.NewWrite(data, int64(in.Offset)))
+	err := ctx.Err()
+	if err == nil {
+		err = f.applyUntracedWrite(ctx, opened, in, data, position.mayBeAtEnd)
 	}
 	if err == nil {
-		var watch *returnWatch
-		if needsWatch {
-			watch = f.addReturnWatch(ctx, file, changeCount)
-		}
-		f.recordPart(in, mayBeAppend, watch)
+		f.recordPart(in, position.mayBeAtEnd && call.number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.
 	}
 	return err
 }

@@ -32,7 +32,6 @@ func TestWriteChangesOnlyItsRange(t *testing.T) {
 			runWithAndWithoutTracing(t, flags, map[string]func(*fixture){
 				"RandomCalls":               func(f *fixture) { testRandomCallsMatchLocalFile(f, uint64(seed)) },
 				"ZerosAcrossTheEnd":         testZerosAcrossTheEnd,
-				"RepeatedDataAfterRefusal":  testRepeatedDataAfterRefusal,
 				"LargeAppendsAfterTruncate": testLargeAppendsAfterTruncate,
 			})
 		})
@@ -99,9 +98,9 @@ func testRandomCallsMatchLocalFile(f *fixture, seed uint64) {
 		name := fmt.Sprint("file", workload.unitSize)
 		a, b := f.openOnBothMounts(name)
 		local := f.openFile(filepath.Join(f.TempDir(), name), os.O_RDWR|os.O_CREATE)
-		descriptors := map[int][2]int{}
+		files := map[int][2]*os.File{}
 		for _, flags := range []int{0, unix.O_DSYNC, unix.O_APPEND} {
-			descriptors[flags] = [2]int{int(f.openFile(a.Name(), os.O_WRONLY|flags).Fd()), int(f.openFile(local.Name(), os.O_WRONLY|flags&unix.O_APPEND).Fd())}
+			files[flags] = [2]*os.File{f.openFile(a.Name(), os.O_WRONLY|flags), f.openFile(local.Name(), os.O_WRONLY|flags&unix.O_APPEND)}
 		}
 		for step := range workload.stepCount {
 			switch position := int64(drawPosition(random, workload.unitSize)); random.IntN(5) {
@@ -116,13 +115,10 @@ func testRandomCallsMatchLocalFile(f *fixture, seed uint64) {
 			method, offset := writeMethods[random.IntN(len(writeMethods))], int64(drawPosition(random, workload.unitSize))
 			data := drawData(random, max(1, drawPosition(random, workload.unitSize)))
 			description := fmt.Sprintf("seed %d, %s, step %d: %s of %d bytes at %d", seed, name, step, method.name, len(data), offset)
-			byteCount, err := method.call(descriptors[method.openFlags][0], slices.Collect(slices.Chunk(data, workload.bufferSize)), offset)
-			if !f.isUntraceable {
-				require.Equal(f, len(data), byteCount, "%s: %v", description, err)
-			}
-			if !errors.Is(err, unix.EINTR) {
-				require.NoError(f, err, description)
-				_, err = method.call(descriptors[method.openFlags][1], [][]byte{data[:byteCount]}, offset)
+			byteCount, err := method.call(int(files[method.openFlags][0].Fd()), slices.Collect(slices.Chunk(data, workload.bufferSize)), offset)
+			if f.isApplied(files[method.openFlags][0], err) {
+				require.Equal(f, len(data), byteCount, description)
+				_, err = method.call(int(files[method.openFlags][1].Fd()), [][]byte{data}, offset)
 				require.NoError(f, err)
 			}
 			require.NoError(f, a.Sync(), description)
@@ -137,24 +133,9 @@ func testZerosAcrossTheEnd(f *fixture) {
 	f.writeFile(f.onB("file"), repeatByte('a', 3*requestSize/2))
 	a, b := f.openOnBothMounts("file")
 	f.writeAt(b, "record", 4*requestSize)
-	f.writeAt(a, repeatByte(0, 4*requestSize), 0)
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, repeatByte(0, 4*requestSize), 0, 0) })
 	require.NoError(f, a.Sync())
 	f.requireContents("file", repeatByte(0, 4*requestSize)+"record")
-}
-
-// A write of the same data at the kernel's new size looks like the retry of a refused RWF_APPEND.
-func testRepeatedDataAfterRefusal(f *fixture) {
-	a, b := f.openOnBothMounts("file")
-	f.writeString(b, "bb")
-	expected := "aaaacc"
-	if err := writeWithFlags(a, "aa", 0, 0); err != nil {
-		require.ErrorIs(f, err, unix.EINTR)
-		expected = "bbaacc"
-	}
-	f.writeString(b, "bbcc")
-	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, "aa", 2, 0) }))
-	require.NoError(f, a.Sync())
-	f.requireContents("file", expected)
 }
 
 // The second append starts where a later part of the first would.
@@ -163,7 +144,7 @@ func testLargeAppendsAfterTruncate(f *fixture) {
 	defer runtime.UnlockOSThread()
 	a, b := f.openOnBothMounts("file")
 	require.NoError(f, errors.Join(writeWithFlags(a, repeatByte('a', 1000), 0, unix.RWF_APPEND), a.Sync(), b.Truncate(0)))
-	require.NoError(f, retryOnce(func() error { return writeWithFlags(a, repeatByte('b', 1000), 0, unix.RWF_APPEND) }))
+	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, repeatByte('b', 1000), 0, unix.RWF_APPEND) })
 	require.NoError(f, a.Sync())
 	f.requireContents("file", repeatByte('b', 1000))
 }
@@ -190,14 +171,13 @@ func testAppendAfterShortWrite(f *fixture, openFlags, writeFlags int) {
 			return err
 		})
 		waitUntil(f.T, "a truncate has ended an untraced write", func() bool {
-			require.NoError(f, a.Truncate(0))
+			require.NoError(f, errors.Join(a.Truncate(0), reopenFile(a)))
 			byteCount, err := unix.Pwritev(int(a.Fd()), buffers, 0)
-			require.NoError(f, err)
-			return byteCount < len(buffers) || !f.isUntraceable
+			return f.isApplied(a, err) && byteCount < len(buffers) || !f.isUntraceable
 		})
 		isStopping.Store(true)
 		require.NoError(f, errors.Join(truncates.Wait(), b.Truncate(0)))
-		require.NoError(f, retryOnce(func() error { return writeWithFlags(log, "record", 0, writeFlags) }))
+		f.runAfterForeignChange(log, func() error { return writeWithFlags(log, "record", 0, writeFlags) })
 		require.Equal(f, "record", readFile(f.T, b.Name()))
 	}
 }
@@ -207,7 +187,7 @@ func TestCallThatIsTracedFromItsSecondRequest(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	cluster := startCluster(t)
-	mounted := startMount(t, cluster, "--allow-untraced") // A default mount refuses the first request of the append.
+	mounted := startMount(t, cluster)
 	root := &fixture{T: t, cluster: cluster, rootA: mounted.path, rootB: startMount(t, cluster).path}
 	for _, method := range writeMethods {
 		root.runCase(method.name, func(f *fixture) {

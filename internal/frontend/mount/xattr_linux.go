@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -91,7 +90,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if n := f.nodes.get(header.NodeId); name == capabilityAttribute && n.kernel.takeAnnouncement(header.Pid) {
-		n.kernel.capabilityRemoval.Store(&capabilityRemoval{header.Pid, time.Now()})
+		n.kernel.capabilityRemoverID.Store(header.Pid)
 		n.hasLostCapability.Store(true)
 		if f.cache.isTruncatingCachedFile(n, header.Pid) {
 			f.cache.prepareTruncate(n, header.Pid)

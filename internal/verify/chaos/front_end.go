@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -10,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -35,8 +35,8 @@ type frontEnd struct {
 // selectFrontEnds returns two WebDAV servers, and the mounts if this machine has FUSE.
 func (r *runner) selectFrontEnds() []*frontEnd {
 	frontEnds := []*frontEnd{{name: "webdav-0", clientCount: 1}, {name: "webdav-1", clientCount: 1}}
-	if err := checkFUSE(); err != nil {
-		r.omissions = append(r.omissions, fmt.Sprintf("mounts, because FUSE is not available: %v", err))
+	if err := cmp.Or(checkFUSE(), mount.CheckTraceRight(mount.Options{})); err != nil {
+		r.omissions = append(r.omissions, fmt.Sprintf("mounts, because they are not available: %v", err))
 		return frontEnds
 	}
 	return append(frontEnds,
@@ -72,12 +72,6 @@ func (r *runner) startMount(ctx context.Context, f *frontEnd) error {
 		return err
 	}
 	arguments := append([]string{"mount", mountpoint}, f.mountFlags...)
-	if f.isUntraceable || mount.CheckTraceRight(mount.Options{}) != nil {
-		const flag = "--allow-untraced" // FrontEndExecutable may be older than it.
-		if help, _ := exec.CommandContext(ctx, cmp.Or(r.FrontEndExecutable, r.Executable), "mount", "--help").Output(); bytes.Contains(help, []byte(flag)) {
-			arguments = append(arguments, flag)
-		}
-	}
 	return r.runDaemon(ctx, f, arguments, func([]byte) bool { return isMounted(mountpoint) })
 }
 
@@ -108,7 +102,12 @@ func (r *runner) runDaemon(ctx context.Context, f *frontEnd, arguments []string,
 		return err
 	}
 	defer output.Close()
-	command := exec.Command(cmp.Or(r.FrontEndExecutable, r.Executable), append(arguments, "--config", r.cluster.ConfigPath())...)
+	arguments = slices.Concat([]string{cmp.Or(r.FrontEndExecutable, r.Executable)}, arguments, []string{"--config", r.cluster.ConfigPath()})
+	hasWrapper := f.isUntraceable && os.Geteuid() == 0
+	if hasWrapper { // Root's mount starts without CAP_SYS_PTRACE only if its parent lacks it too.
+		arguments = append([]string{"timeout", "--foreground", "--preserve-status", "0"}, arguments...)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.Env = output, log, append(os.Environ(), getEnvironment()...)
 	daemon, err := startDaemon(command, f.isUntraceable)
 	if err != nil {
@@ -124,6 +123,9 @@ func (r *runner) runDaemon(ctx context.Context, f *frontEnd, arguments []string,
 	}()
 	for sleep(ctx, statusPollInterval) == nil {
 		if text, _ := os.ReadFile(output.Name()); isReady(text) {
+			if hasWrapper {
+				return daemon.RedirectToChild()
+			}
 			return nil
 		}
 	}

@@ -73,7 +73,11 @@ func (c *mountClient) recordOnDescriptor(operation history.Operation, flags int,
 			}
 			c.descriptors[key] = descriptor
 		}
-		return call(descriptor, operation)
+		if err = call(descriptor, operation); errors.Is(err, history.ErrRefused) {
+			_ = unix.Close(descriptor)
+			delete(c.descriptors, key)
+		}
+		return err
 	})
 }
 
@@ -167,10 +171,8 @@ func (c *mountClient) mutateFile(name string) {
 func (c *mountClient) writeFile(operation history.Operation, openFlags, writeFlags int) error {
 	return c.recordOnDescriptor(operation, openFlags, func(descriptor int, _ *history.Operation) error {
 		switch byteCount, err := unix.Pwritev2(descriptor, [][]byte{operation.Data}, operation.Offset, writeFlags); {
-		case errors.Is(err, unix.EINTR) && c.isUntraced():
-			return fmt.Errorf("%w: %w", history.ErrRefused, err)
 		case err != nil:
-			return err
+			return c.markRefusal(err)
 		case byteCount < len(operation.Data):
 			return io.ErrShortWrite
 		}
@@ -178,10 +180,12 @@ func (c *mountClient) writeFile(operation history.Operation, openFlags, writeFla
 	})
 }
 
-// isUntraced reports whether the mount may not read this process's system calls.
-func (c *mountClient) isUntraced() bool {
-	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope") // Without Yama it is missing.
-	return c.options.IsUntraceable || os.Geteuid() != 0 && len(scope) > 0 && scope[0] != '0'
+// markRefusal takes the error of a read or write. An untraced one gets ESTALE once another client has changed the open file.
+func (c *mountClient) markRefusal(err error) error {
+	if c.options.IsUntraceable && errors.Is(err, unix.ESTALE) {
+		return fmt.Errorf("%w: %w", history.ErrRefused, err)
+	}
+	return err
 }
 
 func (c *mountClient) truncateFile(name string, length int64) error {
@@ -199,15 +203,15 @@ func (c *mountClient) observeFile(name string) {
 		return
 	}
 	operation := history.Operation{File: name, Kind: history.Read, Method: "pread", Offset: c.getEdgePosition() / 2, Length: 2 * format.BlockSize}
-	_ = c.recordOnDescriptor(operation, 0, readIntoOperation)
+	_ = c.recordOnDescriptor(operation, 0, c.readIntoOperation)
 }
 
 // readIntoOperation makes the pread that operation describes.
-func readIntoOperation(descriptor int, operation *history.Operation) error {
+func (c *mountClient) readIntoOperation(descriptor int, operation *history.Operation) error {
 	buffer := make([]byte, operation.Length)
 	byteCount, err := unix.Pread(descriptor, buffer, operation.Offset)
 	operation.Data = buffer[:max(0, byteCount)]
-	return err
+	return c.markRefusal(err)
 }
 
 // getSize records a call of method, which is "stat" or "fstat".

@@ -101,7 +101,7 @@ func (c *mountClient) copyToMemory(name string, offset int64) ([]byte, error) {
 		switch byteCount, err := unix.Sendfile(target, source, &offset, 1<<20); {
 		case errors.Is(err, unix.EINVAL) && offset == startOffset: // Programs fall back to read only before the first byte.
 			fallback := history.Operation{File: name, Kind: history.Read, Method: "sendfile fallback", Offset: offset, Length: fallbackReadSize}
-			_ = c.recordFrontEndCall(fallback, func(operation *history.Operation) error { return readIntoOperation(source, operation) })
+			_ = c.recordFrontEndCall(fallback, func(operation *history.Operation) error { return c.readIntoOperation(source, operation) })
 			return nil, fmt.Errorf("%w: %w", history.ErrRefused, err)
 		case err != nil:
 			return nil, err

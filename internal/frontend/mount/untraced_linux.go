@@ -1,0 +1,67 @@
+package mount
+
+// An untraced request can be any part of its call, and its offset can be the kernel's size, as with RWF_APPEND. Serving it
+// at that offset is right while no other client changes the file. So once another client has changed a file since its
+// open, the untraced requests on that handle get ESTALE, and change nothing. A call that has transferred bytes returns
+// their count.
+//
+// They also get ESTALE where the kernel may have sent a wrong offset: see ringOffsets.
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// errUntraced is not EOPNOTSUPP, after which io_uring would repeat a read.
+const errUntraced = errnoError(syscall.ESTALE)
+
+// hasSuspectOffsets reports whether an untraced request of a thread may have a wrong offset. A kernel thread, such as that
+// of a loop device, does not use io_uring.
+func (h *openHandle) hasSuspectOffsets(ctx context.Context, threadID uint32, offsets *ringOffsets) bool {
+	return (h.mayRepeatOffset.Load() || !offsets.areAdvanced(ctx, 0)) && !isKernelThread(threadID)
+}
+
+// checkRead precedes a reply with data to a direct READ.
+func (h *openHandle) checkRead(ctx context.Context, request dataRequest, offsets *ringOffsets, hasForeignChange bool) error {
+	if hasForeignChange || h.hasSuspectOffsets(ctx, request.threadID, offsets) {
+		if _, isTraced := request.traceCall(ctx); !isTraced {
+			return errUntraced
+		}
+	}
+	return nil
+}
+
+// recordShortCall precedes a reply after which the call of request has transferred only some of its bytes.
+func (h *openHandle) recordShortCall(ctx context.Context, request dataRequest, offsets *ringOffsets) {
+	if !offsets.areAdvanced(ctx, request.openFlags) && !h.mayRepeatOffset.Load() {
+		if _, isTraced := request.traceCall(ctx); !isTraced {
+			h.mayRepeatOffset.Store(true)
+		}
+	}
+}
+
+// applyUntracedWrite commits at once, because a refusal must reach the write's caller.
+func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
+	if opened.hasSuspectOffsets(ctx, in.Pid, &f.ringOffsets) {
+		return errUntraced
+	}
+	if err := opened.file.Sync(ctx); err != nil {
+		return err
+	}
+	change := content.NewWrite(data, int64(in.Offset))
+	if mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 { // The kernel's size also omits this mount's write whose caller was killed.
+		change = content.NewExtension(data, int64(in.Offset))
+	}
+	defer f.volume.CountExtension(ctx, opened.fileID, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
+	err := f.volume.CommitIfPrivate(opened.file.WithWriteHistory(ctx), opened.fileID, content.Batch{change}, opened.openGeneration)
+	if errors.Is(err, errcode.Conflict) {
+		return errUntraced
+	}
+	return err
+}
