@@ -6,10 +6,13 @@ import (
 	"go/token"
 	"path"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs"
 )
 
 func TestExportedFunctionsUseNoInternalType(t *testing.T) {
@@ -33,6 +36,17 @@ func TestExportedFunctionsUseNoInternalType(t *testing.T) {
 					require.False(t, isInternal[selector.X.(*ast.Ident).Name], "%s uses %s.%s", function.Name, selector.X, selector.Sel)
 				}
 			}
+		}
+	}
+}
+
+// A type that is defined from one of package vfs inherits its fields and promoted methods.
+func TestFacadeTypesInheritNoExportedMember(t *testing.T) {
+	for _, facade := range []reflect.Type{
+		reflect.TypeFor[blindfs.Client](), reflect.TypeFor[blindfs.Volume](), reflect.TypeFor[blindfs.File](), reflect.TypeFor[blindfs.Snapshot](),
+	} {
+		for _, field := range reflect.VisibleFields(facade) {
+			require.False(t, field.IsExported() || field.Anonymous && field.Type.NumMethod() > 0, "%v has %s", facade, field.Name)
 		}
 	}
 }

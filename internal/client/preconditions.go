@@ -16,6 +16,8 @@ type Preconditions struct {
 	History *content.WriteHistory
 	// ResolveName, if set, resolves the path by which the caller has found that file.
 	ResolveName content.NameResolver
+	// ModeGuard, if set, is that of the same file.
+	ModeGuard content.ModeGuard
 	// LockScope selects the locks whose loss fails a mutation. If it is nil, all of the client's do.
 	LockScope lock.Scope
 }
@@ -28,6 +30,9 @@ func (v *Volume) Require(added Preconditions) *Volume {
 		derived.updateGuard()
 	}
 	derived.Store = derived.Store.RequireOfContents(added.History, added.ResolveName)
+	if added.ModeGuard != nil {
+		derived.Store = derived.RequireMode(added.ModeGuard)
+	}
 	return &derived
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -83,7 +82,13 @@ func (v *Volume) ReadDirByInfo(ctx context.Context, directory fs.FileInfo) ([]fs
 	if !ok {
 		return nil, errcode.New(errcode.InvalidArgument, "directory has type %T, expected a result of this package", directory)
 	}
-	opened := v.openInode(ctx, known.info, known.Name(), os.O_RDONLY)
+	if !known.IsDir() {
+		return nil, &fs.PathError{Op: "readdir", Path: known.Name(), Err: errcode.NotDirectory}
+	}
+	opened, err := v.OpenByInfo(ctx, known.Name(), known)
+	if err != nil {
+		return nil, err
+	}
 	defer opened.Close()
 	return opened.readSortedEntries()
 }

@@ -72,18 +72,17 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 	}
 	for {
 		info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
-		if err == nil && (!info.Mode.IsDir() || allowsWriting(flag)) {
-			err = cmp.Or(checkRegular(info.Mode), info.CheckContents())
+		if err != nil {
+			return nil, err
 		}
-		history := &content.WriteHistory{}
-		if err == nil && flag&os.O_TRUNC != 0 && !isCreated {
-			err = v.replaceTree(v.tree.Require(client.Preconditions{History: history})).truncateResolved(ctx, path, info, 0)
+		opened, err := v.Inodes().OpenInode(ctx, info, path, flag)
+		if err != nil || flag&os.O_TRUNC == 0 || isCreated {
+			return opened, err
 		}
-		if err == nil {
-			opened := v.openInode(ctx, info, path, flag)
-			opened.history.IncludeCommit(history)
+		if err = opened.RequireName().tree.Truncate(ctx, info.ID, 0); err == nil {
 			return opened, nil
-		} else if !errors.Is(err, content.ErrNameChanged) {
+		}
+		if opened.handle.Close(); !errors.Is(err, content.ErrNameChanged) {
 			return nil, err
 		}
 	}
@@ -93,27 +92,7 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 // or removed since. path only names it in errors.
 func (v *Volume) OpenByInfo(ctx context.Context, path string, info fs.FileInfo) (_ *File, err error) {
 	defer wrapPathError(ctx, "open", path, &err)
-	inode := info.(*fileInfo).info
-	if err := inode.CheckContents(); err != nil {
-		return nil, err
-	}
-	return v.openInode(ctx, inode, path, os.O_RDONLY), nil
-}
-
-func (v *Volume) openInode(ctx context.Context, info namespace.Info, path string, flag int) *File {
-	description := &fileDescription{
-		handle:       v.tree.Open(info.ID),
-		id:           info.ID,
-		mode:         info.Mode,
-		path:         path,
-		flag:         flag,
-		positionLock: semaphore.NewWeighted(1),
-	}
-	description.openedTree = v.tree.Require(client.Preconditions{History: &description.history})
-	if allowsWriting(flag) {
-		description.openedTree = clearSetIDOnWrite(ctx, description.openedTree, info)
-	}
-	return &File{ctx, description.openedTree, description}
+	return v.Inodes().OpenInode(ctx, info.(*fileInfo).info, path, os.O_RDONLY)
 }
 
 func (v *Volume) findOrCreate(ctx context.Context, path string, flag int, permissions fs.FileMode) (info namespace.Info, isCreated bool, err error) {

@@ -33,6 +33,11 @@ func (v *Volume) requireName(path string) *client.Volume {
 	return v.tree.Require(client.Preconditions{ResolveName: func(ctx context.Context) (format.FileID, error) { return v.resolveID(ctx, path) }})
 }
 
+// clearSetIDOnWrite returns the handle for the mutations of a file that the caller has just looked up.
+func clearSetIDOnWrite(ctx context.Context, tree *client.Volume, info namespace.Info) *client.Volume {
+	return tree.Require(Checks{ModeGuard: tree.NewSetIDGuard(ctx, info)})
+}
+
 func (v *Volume) changeIf(ctx context.Context, expected Preconditions, change func(conditional *Volume) error) error {
 	var conditions []namespace.EntryCondition
 	var ancestry namespace.Ancestry

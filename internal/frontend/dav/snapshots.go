@@ -11,11 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
-const snapshotsPath = "/" + client.SnapshotsDirectoryName
+const snapshotsPath = "/" + vfs.SnapshotsDirectoryName
 
 // routedVolume is the live volume, except that its reads at and below root go to a snapshot.
 type routedVolume struct {
