@@ -10,7 +10,9 @@
 
 **Test.** `TestExhaustedShardLeavesSlotsOfOthers`.
 
-## raft4-names: the shard of the volume's names (open)
+## raft4-names: the shard of the volume's names
+
+The last option below was built later, and fixed it: see [the client core](../client-core.md).
 
 The bug's script, with `--control`, was inconclusive in 3 of 6 runs. In such a run the shard without a quorum holds the volume's names, and every SDK append to an open file fails in `GetInode`.
 3236469 passed 12 of 12 runs. `File.prepareMutation` now reads the mode before each change, to clear a set-ID bit that another client has set. By reading, so does the mount for a caller without `CAP_FSETID`. `TestOpenFileIsWritableWhileNameShardHasNoQuorum` is expected to fail.
