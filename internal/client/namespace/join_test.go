@@ -1,7 +1,6 @@
 package namespace_test
 
 import (
-	"io/fs"
 	"sync"
 	"testing"
 	"time"
@@ -46,7 +45,8 @@ func TestStatNeverJoinsNewInodeWithOlderState(t *testing.T) {
 		calls.Go(func() {
 			time.Sleep(50 * time.Millisecond)
 			assert.NoError(t, volume.WriteAt(ctx, file, []byte("data"), 0))
-			_, err := volume.SetAttributes(ctx, file, namespace.AttributeChange{Mode: new(fs.FileMode(0o600))})
+			// A chmod would wait for its announcement to cross the partition.
+			_, err := volume.SetAttributes(ctx, file, namespace.AttributeChange{UID: new(uint32(77))})
 			assert.NoError(t, err)
 		})
 		time.AfterFunc(300*time.Millisecond, cluster.Net.Heal)

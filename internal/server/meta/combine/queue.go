@@ -195,13 +195,14 @@ func (q *queue) dispatchBatch() {
 // takeBatch removes entries from the head of the queue: one solo entry, or as many others as fit.
 func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 	var size int64
-	operationLimit, modeVersion := q.getBatchOperationLimit(), q.coordinator.shard.GetModeVersion(reader, q.key)
+	operationLimit := q.getBatchOperationLimit()
+	getModeVersion := sync.OnceValue(func() uint64 { return q.coordinator.shard.GetModeVersion(reader, q.key) })
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		e := q.waiting[0]
 		if e.request.ExpectsNoFreeze && q.coordinator.shard.GetFreezeCount(reader, q.key) != 0 {
 			e.isSolo = true // Only its client can check the path again.
 		}
-		if version := e.request.AttributeVersion; version != 0 && version < modeVersion {
+		if version := e.request.AttributeVersion; version != 0 && version < getModeVersion() {
 			e.isSolo = true // Only its client can check the mode again.
 		}
 		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
