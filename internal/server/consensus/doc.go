@@ -31,4 +31,28 @@
 // the rule, and model/rejoin.pml checks it. recovery.go continues a group that has lost a majority of its voters.
 //
 // Safety depends on no clock: a read is confirmed by a quorum after it arrives.
+//
+// # Leadership
+//
+// A server whose replica of the cluster group lags, or has no contact with its leader (contact.go), hands over the
+// shards that it leads. A quorum whose leader answers late replaces it (slow_leader.go). A leader of the cluster
+// group that reaches no majority of a shard's servers hands over to a voter that reaches strictly more shards
+// (reachability.go). A round trip of over 1 s counts as unreachable too. A server hands over for that reason once
+// in 5 minutes, and does not take the group back meanwhile. It repeats a failed transfer after at least 5 s. A
+// candidate waits up to 5 s for the votes of servers that have reported slow writes (slow_vote.go). No server takes
+// a group over from a leader whose round trip is 600 ms or more. The timeouts of rejoins and of queries between
+// shards grow with the round trip to the farthest metadata server.
+//
+// # Recoveries
+//
+// A recovery continues a Raft group that has lost half of its voters or more, after cluster force-rejoin
+// (recovery.go). Each rejoining holder copies the longest log of any server, with or without a vote. The group then
+// skips to a new range of terms, whose upper 32 bits are the recovery number. The command reserves it on a majority
+// of the storage servers, because the surviving logs may predate the last recovery
+// (server/meta/recovery_number.go).
+//
+// The longest log may be that of a former holder. The holders then append a configuration with their own names
+// before they vote. A recovery of the cluster group also forks the topology (lineage.go): its version continues
+// from the number times 2^40, and every running server records that before a holder votes. So no server adopts a
+// lost topology, and one that returns with it stops.
 package consensus

@@ -11,6 +11,28 @@
 //
 // handlers.go lists the requests, and leader.go the background tasks. A write passes through commit.go
 // from top to bottom, and is then applied by machine.go.
+//
+// # Recoveries
+//
+// Other nodes may have acted on the commits that a recovery has lost, so the state machine does the following
+// before the first entry after it applies:
+//
+//   - Cluster group: Session IDs, snapshot IDs, access versions, audit sequences and placement epochs continue from
+//     the number times 2^40. Members are suspended, and keys retired. A storage server gets no map until one lists
+//     it as a previous server of the groups that it stores.
+//   - Shard: The change feed, the tombstones and the directories' generations continue from there too, so storage
+//     servers compare all their groups. A file's next commit skips 2^32 generations.
+//
+// After any recovery, the cluster group ends all sessions and adds an entry to the access log. Each shard then
+// drops the snapshots and key epoch fences that the cluster group does not know, and deletes the contents that have
+// no inode.
+//
+// A link, rename or restore stores the version of the file's contents in its inode (namespace/min_contents.go).
+// Contents that lack that version count as lost. The shard marks them after its recovery, and until then compares
+// each file that is read or written with its inode. A file without a name gets none if its shard has been recovered
+// since its creation. Each commit through a descriptor requires the generation of its previous one
+// (client/content/write_history.go), so it leaves no hole for a lost write. A link or rename requires the
+// generations that its client has committed to the file (client/content/own_commits.go).
 package meta
 
 import (

@@ -8,6 +8,24 @@
 // Timeouts are measured on the leader's own clock of service time, which advances only while a quorum
 // confirms its leadership, and by at most two ticks at once. A leader that was paused or partitioned
 // therefore does not blame clients or storage servers for the renewals that it could not receive.
+//
+// # Service time
+//
+// The cluster group replicates the time for which it has had a leader with a quorum (service_time.go). It is
+// counted on monotonic clocks. It measures the periods after which data is deleted: the purge of a deleted volume,
+// the expiry of a scheduled snapshot, and the retention of a suspended mount's open files. WebDAV locks expire by
+// it too. A new leader continues the timeout of a session that has been silent for 5 s. The first leader change
+// leaves it at least 12 s to renew, which outlasts a client's dead connection. Later ones continue that period, and
+// leave at least 5 s until the silence reaches the timeout. A preferred server waits 8 s before it takes the
+// cluster group back, so that its crash loop leaves terms of over 5 s. It waits 3 s if it knew no leader for 5 s.
+//
+// # At most once
+//
+// A mutation of the cluster group first gets an ID from that group, which records it with the change
+// (server/mutation). A delayed copy of the request then changes nothing.
+//
+// A leader that is deposed after proposing a mutation of the cluster group answers Unavailable instead of
+// NotLeader. If the next copy is refused, the error is then "outcome unknown", because the first may have applied.
 package cluster
 
 import (

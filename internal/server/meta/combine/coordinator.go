@@ -18,6 +18,29 @@
 //   - The combiner does not change because the leader is slow: a change costs every waiting client a round
 //     trip, and sends the next batches over a connection in TCP slow start.
 //   - The queued bytes are bounded.
+//
+// # Terms and batches
+//
+// An operation can be sealed for only four combiners. So the leader tells 32 at first, and 4 more for each
+// operation that the combiner commits.
+//
+// The combiner stays however slow the leader is, because another client's connection would be in TCP slow start.
+// Its term ends after 200 ms without work, 30 s after its own last mutation, when a much nearer client has
+// committed, when its client closes, or when one writer is left. It first applies the operations that the leader
+// has had sealed for it, and in its first 3 s it is not replaced while others wait for its ID. While the queue is
+// not empty, commits that could overtake it are redirected into it. An operation of 64 KiB or more waits its turn
+// and then runs alone. If that is an append, it yields to a smaller one that has waited 26 s.
+//
+// The holder of a lease renews it for 600 ms and four round trips after each grant or stored fragment. It
+// continues, until 5 s after its blocks last moved, only while a grant is arriving, or while it works with storage
+// servers that answer. If those do not, it releases the lease, and its client stays out of the queue until that
+// attempt ends. For the next 10 s, clients probe the storage servers before they get a lease on that file. A new
+// key epoch ends no lease: the holder seals the same draft again.
+//
+// A batch applies its truncates first, so none of its operations sees a longer file than the quota allows. A batch
+// that exceeds the quota is split into smaller ones, and from 32 operations down each runs alone. If an append then
+// finds no space while over 32 operations wait, the waiting appends that need as many blocks fail with it. Where
+// only the exact size decides that, their clients compare it on the same base, after four refusals in a row.
 package combine
 
 import (
