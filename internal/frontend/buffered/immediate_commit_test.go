@@ -16,7 +16,7 @@ import (
 // A mount serves an O_DSYNC write by Apply and CheckCommitted. Here it loses its lock between the two, after the commit.
 func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), WithImmediateCommit(f.Context())
+		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), f.Context()
 		require.True(f, clienttest.TryLock(f.T, f.volume.Volume, f.id, exclusiveLock))
 		require.NoError(f, f.file.Apply(ctx, content.NewAppend([]byte("synchronous"))))
 		time.Sleep(10 * time.Second)

@@ -8,23 +8,20 @@
 //
 // # Write-back
 //
-// The changes of all open Files of one inode form one sequence. It is committed in order, in batches
-// that are atomic, so other clients see a prefix of it. Reads and stats through this Volume see all of
-// it. Sync commits the rest. A batch is committed earlier only if it reaches a size limit or
-// maxBatchAge, or for File.ReadAtFinalOffsets. A change that exceeds the size limit alone, or a write for which there may be no space, is
-// committed before Apply returns. If it does not fit, it fails alone.
+// No call observes a buffered write. Whatever reads a file's contents or attributes, or changes it in another way,
+// first commits its buffered writes. So every byte, size and time that a program sees is the cluster's.
 //
-// After a failed commit, the rest of the sequence is discarded, and every later change and Sync of the
-// Files that were open for writing fails with the same error. If none of them has returned it, the file
-// gets no new name until it is rewritten: see SyncForPublication.
+// File.Buffer buffers the writes and appends of an inode's only open File, while there is ample free space. They are
+// committed in order, in atomic batches, at the latest after maxBatchAge. Every other change is committed before it returns.
+//
+// After a failed commit, the File's other buffered writes are discarded, and its later changes and Syncs fail with the
+// same error. Until one has, the file gets no new name: see PrepareRename.
 package buffered
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -37,8 +34,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// Volume is a client.Volume whose attributes include the buffered changes. Contents are read and
-// changed through a File. Any other method that depends on contents must be preceded by Sync.
+// Volume is a client.Volume whose contents are read and changed through a File. WaitForCommit must precede any
+// method that depends on contents and that Volume does not override.
 type Volume struct {
 	*client.Volume
 	isWriteBack bool
@@ -49,24 +46,16 @@ type Volume struct {
 	prefetchedChunks *semaphore.Weighted
 	bufferedBlocks   *semaphore.Weighted
 
-	// addedBlocks counts the blocks of all changes so far, and finishedBlocks those that are committed or discarded.
-	addedBlocks, finishedBlocks atomic.Uint64
-	// addedHoleBlocks and finishedHoleBlocks do the same for the holes that they leave, which use only quota.
-	addedHoleBlocks, finishedHoleBlocks atomic.Uint64
-	spaceLimits                         []*spaceLimit
-	// clusterLimit ignores the quota.
-	clusterLimit *spaceLimit
+	// spaceLimits is empty without write-back.
+	spaceLimits []*spaceLimit
 
-	// incompleteFiles has each failed commit whose error one of its writers has not got from a change or File.Sync.
+	// incompleteFiles has the last failed commit of each incomplete file.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
 	unreportedLoss  atomic.Pointer[error]
-	// openCount numbers the Files.
-	openCount atomic.Uint64
 
-	mutex   sync.Mutex
-	buffers map[format.FileID]*writeBuffer
-	// openBuffers also has the failed buffers that have been replaced in buffers, until their Files are closed.
-	openBuffers map[*writeBuffer]bool
+	mutex sync.Mutex
+	// openFiles is empty without write-back. Each list is in the order of opening, so only its first File can have buffered writes.
+	openFiles map[format.FileID][]*File
 	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
 	// files with the same first byte of their ID.
 	commitCount atomic.Uint64
@@ -80,12 +69,16 @@ func New(volume *client.Volume, isWriteBack bool) *Volume {
 		isWriteBack:      isWriteBack,
 		prefetchedChunks: semaphore.NewWeighted(maxPrefetchedChunks),
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
-		buffers:          map[format.FileID]*writeBuffer{},
-		openBuffers:      map[*writeBuffer]bool{},
+		openFiles:        map[format.FileID][]*File{},
 	}
-	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](MaxIncompleteFiles)
-	v.spaceLimits, v.clusterLimit = v.newSpaceLimits(), v.newCapacityLimit(v.GetClusterCapacity)
+	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](maxIncompleteFiles)
+	if isWriteBack {
+		v.spaceLimits = v.newSpaceLimits()
+	}
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
+	for _, limit := range v.spaceLimits {
+		limit.refreshLimit(v.lifetime)
+	}
 	return v
 }
 
@@ -99,157 +92,158 @@ func (v *Volume) Close(ctx context.Context) error {
 	return err
 }
 
-// RecordUnreportedLoss keeps the first failure of a commit of which its writer may not learn, for Close to return.
-func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
-
-// SyncAll commits the buffered changes of every file. It also fails if an open File has lost changes earlier.
+// SyncAll commits the buffered writes of every file. It also fails if an open File has lost writes earlier.
 func (v *Volume) SyncAll(ctx context.Context) (err error) {
-	v.startAllCommits()
-	for _, buffer := range v.listBuffers() {
-		if syncErr := buffer.sync(ctx); syncErr != nil {
-			err = errors.Join(err, fmt.Errorf("file %v: %w", buffer.id, syncErr))
+	for _, writer := range v.startAllCommits() {
+		syncErr := writer.waitForCommit(ctx)
+		if failure := writer.getFailure(); failure != nil {
+			syncErr = failure.cause
+		}
+		if syncErr != nil {
+			err = errors.Join(err, fmt.Errorf("file %v: %w", writer.id, syncErr))
 		}
 	}
 	return err
 }
 
-// Sync commits the buffered changes of a file.
-func (v *Volume) Sync(ctx context.Context, id format.FileID) error {
-	if buffer := v.findBuffer(id); buffer != nil {
-		return buffer.sync(ctx)
-	}
-	return nil
-}
-
-// WaitForCommit is Sync for a call that only has to follow the buffered changes. A failed commit has
-// discarded those, so it leaves that error to their Files and to SyncForPublication.
+// WaitForCommit returns once each buffered write of a file is committed or discarded. It fails only if ctx ends.
 func (v *Volume) WaitForCommit(ctx context.Context, id format.FileID) error {
-	if buffer := v.findBuffer(id); buffer != nil {
-		return buffer.waitForCommit(ctx)
+	if writer := v.findWriter(id); writer != nil {
+		return writer.waitForCommit(ctx)
 	}
 	return nil
 }
 
-// Truncate is client.Volume.Truncate, ordered after the buffered changes.
+// Truncate is client.Volume.Truncate.
 func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
-	err := v.commitBatch(ctx, id, content.Batch{content.NewTruncate(length)}, v.Commit)
-	if buffer := v.findBuffer(id); buffer != nil && err == nil {
-		buffer.recordSize(length)
+	return v.commitChange(ctx, id, content.NewTruncate(length))
+}
+
+// commitChange commits a change that is in no batch.
+func (v *Volume) commitChange(ctx context.Context, id format.FileID, change content.Change) error {
+	batch := content.Batch{change}
+	if err := v.Commit(ctx, id, batch); err != nil {
+		return err
 	}
-	return err
+	if batch.ReplacesContents() {
+		v.incompleteFiles.Remove(id)
+	}
+	if writer := v.findWriter(id); writer != nil {
+		writer.buffer.mutex.Lock()
+		defer writer.buffer.mutex.Unlock()
+		writer.buffer.minimumSize = getSizeAfter(change, writer.buffer.minimumSize)
+	}
+	return nil
 }
 
-// Create is client.Volume.Create. It takes no space that buffered changes need.
-func (v *Volume) Create(ctx context.Context, parent format.FileID, name string, inode namespace.NewInode) (namespace.Info, error) {
-	defer v.countCreation(ctx, inode)()
-	return v.Volume.Create(ctx, parent, name, inode)
-}
-
-// CreateUnlinked is client.Volume.CreateUnlinked. It takes no space that buffered changes need.
-func (v *Volume) CreateUnlinked(ctx context.Context, inode namespace.NewInode) (namespace.Info, *namespace.Handle, error) {
-	defer v.countCreation(ctx, inode)()
-	return v.Volume.CreateUnlinked(ctx, inode)
-}
-
-// Link is client.Volume.Link. It commits the buffered changes first, so that a temporary file gets its
-// name only when it is complete.
-func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {
-	if err := v.SyncForPublication(ctx, id); err != nil {
+// SetAttributes is client.Volume.SetAttributes.
+func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
+	if err := v.WaitForCommit(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Volume.Link(ctx, id, parent, name, replace)
-}
-
-// SetAttributes is client.Volume.SetAttributes. A later commit would replace the modification time, so
-// the buffered changes are committed before that is set.
-func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
-	if change.ModifyTime != nil {
-		if err := v.WaitForCommit(ctx, id); err != nil {
-			return namespace.Info{}, err
-		}
-	}
-	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.SetAttributes(ctx, id, change) })
+	return v.Volume.SetAttributes(ctx, id, change)
 }
 
 // Stat is client.Volume.Stat.
 func (v *Volume) Stat(ctx context.Context, id format.FileID) (namespace.Info, error) {
-	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.Stat(ctx, id) })
+	if err := v.WaitForCommit(ctx, id); err != nil {
+		return namespace.Info{}, err
+	}
+	return v.Volume.Stat(ctx, id)
 }
 
 // Lookup is client.Volume.Lookup.
 func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error) {
-	return v.overlayInfo(ctx, func() (namespace.Info, error) { return v.Volume.Lookup(ctx, parent, name) })
-}
-
-// overlayInfo applies the buffered changes of a file to the Info that fetch returns.
-func (v *Volume) overlayInfo(ctx context.Context, fetch func() (namespace.Info, error)) (namespace.Info, error) {
 	precedingCommit := v.commitCount.Load()
-	info, err := fetch()
+	info, err := v.Volume.Lookup(ctx, parent, name)
 	if err != nil || !v.isWriteBack || !info.Mode.IsRegular() {
 		return info, err
 	}
-	id := info.ID
-	pending, release, err := v.holdPending(ctx, id)
-	if err != nil {
+	if err := v.WaitForCommit(ctx, info.ID); err != nil {
 		return namespace.Info{}, err
 	}
-	defer release()
-	if v.getLastCommit(id) > precedingCommit {
-		// info may lack a batch that has left the buffer.
-		if info, err = v.Volume.Stat(ctx, id); err != nil {
-			return namespace.Info{}, err
-		}
-	}
-	if len(pending.batch) > 0 {
-		info.Size = pending.batch.Overlay(nil, 0, info.Size)
-		info.StoredBlockCount = format.GetBlockCount(info.Size)
-		info.ModifyTime, info.ChangeTime = pending.changeTime, pending.changeTime
+	if v.getLastCommit(info.ID) > precedingCommit { // info may lack that batch.
+		return v.Volume.Stat(ctx, info.ID)
 	}
 	return info, nil
 }
 
-// MarkModeChecked marks a file's buffered changes whose commit has not started, if there are any.
+// MarkModeChecked marks a file's buffered writes whose commit has not started, if there are any.
 func (v *Volume) MarkModeChecked(id format.FileID) {
-	if buffer := v.findBuffer(id); buffer != nil {
-		buffer.mutex.Lock()
-		defer buffer.mutex.Unlock()
-		buffer.pending.isModeChecked = len(buffer.pending.batch) > 0
+	if writer := v.findWriter(id); writer != nil {
+		writer.buffer.mutex.Lock()
+		defer writer.buffer.mutex.Unlock()
+		writer.buffer.pending.isModeChecked = len(writer.buffer.pending.batch) > 0
 	}
 }
 
 // IsModeChecked reports whether MarkModeChecked has marked the pending batch of a file.
 func (v *Volume) IsModeChecked(id format.FileID) bool {
-	buffer := v.findBuffer(id)
-	if buffer == nil {
+	writer := v.findWriter(id)
+	if writer == nil {
 		return false
 	}
-	buffer.mutex.Lock()
-	defer buffer.mutex.Unlock()
-	return buffer.pending.isModeChecked
+	writer.buffer.mutex.Lock()
+	defer writer.buffer.mutex.Unlock()
+	return writer.buffer.pending.isModeChecked
 }
 
-func (v *Volume) findBuffer(id format.FileID) *writeBuffer {
+// hasOneFile is false without write-back. A second File could be a reader, which would never reach the end of a log
+// whose appends are faster than its reads.
+func (v *Volume) hasOneFile(id format.FileID) bool {
+	if !v.isWriteBack {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return len(v.openFiles[id]) == 1
+}
+
+// findWriter returns the File that can have buffered writes to a file, or nil.
+func (v *Volume) findWriter(id format.FileID) *File {
 	if !v.isWriteBack {
 		return nil
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.buffers[id]
+	if files := v.openFiles[id]; len(files) > 0 && files[0].buffer != nil {
+		return files[0]
+	}
+	return nil
 }
 
-func (v *Volume) listBuffers() []*writeBuffer {
+// listWriters returns each result of findWriter.
+func (v *Volume) listWriters() (writers []*File) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return slices.Collect(maps.Keys(v.openBuffers))
+	for _, files := range v.openFiles {
+		if files[0].buffer != nil {
+			writers = append(writers, files[0])
+		}
+	}
+	return writers
 }
 
-func (v *Volume) startAllCommits() {
-	for _, buffer := range v.listBuffers() {
-		buffer.timer.Reset(0)
+// startAllCommits returns listWriters.
+func (v *Volume) startAllCommits() []*File {
+	writers := v.listWriters()
+	for _, writer := range writers {
+		writer.buffer.mutex.Lock()
+		if len(writer.buffer.pending.batch) > 0 {
+			writer.buffer.timer.Reset(0)
+		}
+		writer.buffer.mutex.Unlock()
 	}
+	return writers
+}
+
+func (v *Volume) recordCommit(id format.FileID) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.lastCommits[id[0]] = v.commitCount.Add(1)
 }
 
 func (v *Volume) getLastCommit(id format.FileID) uint64 {

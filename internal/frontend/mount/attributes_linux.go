@@ -170,30 +170,22 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	})
 }
 
-// truncate buffers only ftruncate(2) and O_TRUNC, because no fsync or close follows a truncate(2).
 func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, isAnnounced bool) error {
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
 	defer n.holdReadsDuringTruncate()()
 	if handle, ok := in.GetFh(); ok {
-		if err := f.checkCopies(f.handles.get(handle), in.Pid); err != nil {
-			return err
-		}
 		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
 	}
-	if opened := n.takeOpenedHandle(in); opened != nil {
-		if f.canBufferOpenTruncate(ctx, in.Pid) {
-			return opened.file.Apply(ctx, content.NewTruncate(0))
-		}
-		if !opened.file.MayHaveLostWrites() { // Otherwise a truncate(2) would fail for the handle's earlier writes.
-			ctx = opened.file.WithWriteHistory(ctx)
-		}
+	// A truncate(2) must not fail for the handle's earlier writes.
+	if opened := n.takeOpenedHandle(in); opened != nil && !opened.file.MayHaveLostWrites() {
+		ctx = opened.file.WithWriteHistory(ctx)
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
 	}
-	defer f.volume.CountExtension(ctx, n.id, n.kernel.getMinimumSize(), in.Size)()
+	defer f.volume.CountExtension(ctx, n.kernel.getMinimumSize(), in.Size)()
 	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
 	err := f.volume.Truncate(f.withLastLookupCheck(ctx, in.Pid, n), n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {

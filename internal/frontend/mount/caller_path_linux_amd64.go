@@ -18,11 +18,4 @@ func getArchitecturePathArguments(number uint64) []int {
 	return nil
 }
 
-// isArchitectureOpen reports whether a call that not every architecture has opens a file. It includes the calls of
-// i386, since no native call with one of their numbers truncates a file.
-func isArchitectureOpen(number uint64) bool {
-	const compatOpen, compatCreat, compatOpenAt = 5, 8, 295
-	return number == unix.SYS_OPEN || number == unix.SYS_CREAT || number == compatOpen || number == compatCreat || number == compatOpenAt
-}
-
 func isArchitectureAccess(number uint64) bool { return number == unix.SYS_ACCESS }

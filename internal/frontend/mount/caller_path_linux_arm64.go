@@ -13,6 +13,4 @@ func getArchitecturePathArguments(number uint64) []int {
 	return nil
 }
 
-func isArchitectureOpen(uint64) bool { return false }
-
 func isArchitectureAccess(uint64) bool { return false }

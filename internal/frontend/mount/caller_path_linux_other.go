@@ -4,6 +4,4 @@ package mount
 
 func getArchitecturePathArguments(uint64) []int { return nil }
 
-func isArchitectureOpen(uint64) bool { return false }
-
 func isArchitectureAccess(uint64) bool { return false }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"os"
@@ -18,12 +17,6 @@ func (c systemCall) isWrite() bool {
 		return true
 	}
 	return false
-}
-
-// isOpening reports whether a thread is known to be in a call that opens a file. io_uring has no truncate by path.
-func isOpening(ctx context.Context, threadID uint32) bool {
-	call, ok := waitForSystemCall(ctx, threadID)
-	return ok && (call.number == unix.SYS_OPENAT || call.number == unix.SYS_OPENAT2 || call.number == unix.SYS_IO_URING_ENTER || isArchitectureOpen(call.number))
 }
 
 // readFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need

@@ -8,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
-	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 const (
@@ -42,7 +41,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		}
 		// The kernel ends a copy at its size of the source. One more byte shows whether that is stale.
 		buffer := make([]byte, min(in.Len, copyChunkSize)+1)
-		byteCount, err := opened.file.ReadAtFinalOffsets(ctx, buffer, int64(in.OffIn))
+		byteCount, err := opened.file.ReadAt(ctx, buffer, int64(in.OffIn))
 		if err == nil && byteCount == len(buffer) {
 			if byteCount--; !progress.isSizeRefreshed && source.kernel.mayEqual(opened.getOrigin(in.Pid), in.OffIn+uint64(byteCount)) {
 				err = f.refreshKernelSize(ctx, source, in.Pid)
@@ -60,10 +59,7 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 			return err
 		}
 		output := f.handles.get(in.FhOut)
-		if output.isSynchronous {
-			ctx = buffered.WithImmediateCommit(ctx)
-		}
-		if err = output.file.Apply(ctx, content.NewWrite(buffer[:byteCount], int64(in.OffOut))); err == nil && output.isSynchronous {
+		if err = f.applyChange(ctx, destination, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
 			err = output.file.CheckCommitted(ctx)
 		}
 		if err == nil {

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"slices"
-
-	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // dentry is a name that the kernel has for a node. It is immutable. Requests name only nodes, so the
@@ -113,10 +111,4 @@ func (t *nodeTable) getDirectoryPath(n *node) (path string) {
 		n, path = newest.parent, "/"+newest.name+path
 	}
 	return path
-}
-
-// isWithin reports whether the kernel has a path to file that passes through directory.
-func (t *nodeTable) isWithin(file, directory format.FileID) bool {
-	n := t.find(file)
-	return n != nil && slices.ContainsFunc(t.listPathDentries(n), func(d *dentry) bool { return d.parent.id == directory })
 }

@@ -13,8 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // TestEndOfMount gives each case a mount A of its own, which it stops or kills. It is not parallel, because
@@ -32,7 +30,7 @@ func TestEndOfMount(t *testing.T) {
 		"ReportsRedirection":  testUnmountReportsLossAtEndOfRedirection,
 		"ReportsExitedMapper": testUnmountReportsStoresLostAtExit,
 		"LargeOverwrite":      testLargeOverwriteOutlivesMount,
-		"SyncOfTheFileSystem": testSyncfsCommitsBufferedWrites,
+		"SyncOfPath":          testSyncOfPathCommitsBufferedWrites,
 	} {
 		m := startMount(t, cluster, "--write-back")
 		(&fixture{T: t, cluster: cluster, rootA: m.path, rootB: rootB}).runCase(name, func(f *fixture) { test(f, m) })
@@ -65,10 +63,12 @@ func testUnmountCommitsStores(f *fixture, m *mountProcess) {
 
 func testUnmountReportsLostStores(f *fixture, m *mountProcess) {
 	f.writeFile(f.onB("file"), "old")
-	file := f.openFile(f.onA("file"), os.O_RDWR)
+	file := f.openWithFailingWrite("file")
 	mapping := f.mapShared(file, 3)
-	require.ErrorIs(f, f.openWithFailingWrite("file").Sync(), unix.EFBIG) // Every later commit through file fails too.
+	require.ErrorIs(f, file.Sync(), unix.EFBIG) // Every later commit through file fails too.
 	require.ErrorIs(f, file.Close(), unix.EFBIG)
+	require.NoError(f, os.Truncate(f.onB("file"), 3))
+	require.NoError(f, f.openFile(f.onA("file"), os.O_RDWR).Close()) // This allows stores after the changes of mount B.
 	copy(mapping, "new")
 	f.requireFailedStop(m, "stores into a mapping of file")
 }
@@ -132,14 +132,13 @@ func testUnmountReportsLossAtEndOfRedirection(f *fixture, m *mountProcess) {
 // munmap ends the last reference to the file as an exit does: it writes the page back, and returns no error.
 func testUnmountReportsStoresLostAtExit(f *fixture, m *mountProcess) {
 	f.writeFile(f.onB("file"), "old")
-	file := f.openFile(f.onA("file"), os.O_RDWR)
+	file := f.openWithFailingWrite("file")
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(f, err)
-	writer := f.openWithFailingWrite("file")
-	require.ErrorIs(f, writer.Sync(), unix.EFBIG) // Every later commit through file fails too.
-	require.ErrorIs(f, writer.Close(), unix.EFBIG)
+	require.ErrorIs(f, file.Sync(), unix.EFBIG) // Every later commit through file fails too.
 	require.ErrorIs(f, file.Close(), unix.EFBIG)
 	require.NoError(f, os.Truncate(f.onB("file"), 3))
+	require.NoError(f, f.openFile(f.onA("file"), os.O_RDWR).Close()) // This allows stores after the changes of mount B.
 	copy(mapping, "new")
 	require.NoError(f, unix.Munmap(mapping))
 	m.waitUntilUnused()
@@ -168,12 +167,11 @@ func testLargeOverwriteOutlivesMount(f *fixture, m *mountProcess) {
 	}
 }
 
-func testSyncfsCommitsBufferedWrites(f *fixture, m *mountProcess) {
+func testSyncOfPathCommitsBufferedWrites(f *fixture, m *mountProcess) {
 	file := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	f.writeString(file, "record")
-	require.NoError(f, unix.Syncfs(int(file.Fd())))
+	require.NoError(f, f.openFile(f.onA("log"), os.O_RDONLY).Sync()) // These are the calls of `sync FILE`.
 	f.crashMount(m)
 	contents := readFile(f.T, f.onB("log"))
-	// On a paused machine, the batch can reach its age limit first.
-	knownbug.ExpectIntermittentFailure(f, "wb1", func(t require.TestingT) { require.Equal(t, "record", contents) })
+	require.Equal(f, "record", contents)
 }

@@ -71,7 +71,6 @@ func (f *fileSystem) addEntry(origin requestOrigin, parent *node, name string, e
 }
 
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
-	f.keepIncompleteNames(nodeID)
 	f.nodes.forget(nodeID, lookupCount)
 }
 

@@ -56,8 +56,6 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			return err
 		}
 		*out = f.openFile(file.id, generation, hold, in.Flags, in.Pid)
-		// An open through /dev/fd has no LOOKUP, so lastSeen can precede a truncate.
-		f.handles.get(out.Fh).file.RecordSize(int64(min(file.lastSeen.Load().encoded.Size, file.kernel.getMinimumSize())))
 		f.recordOpen(file, in, f.handles.get(out.Fh))
 		return nil
 	})
@@ -196,4 +194,22 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.releaseAbandonedReads(f.handles.get(in.Fh))
 	f.releaseHandleLocks(in)
 	f.handles.release(in.Fh)
+}
+
+// recordOpen precedes the reply to OPEN, so that an O_TRUNC becomes a part of the handle's write history.
+func (f *fileSystem) recordOpen(file *node, in *fuse.OpenIn, opened *openHandle) {
+	if isOpenForWriting(in.Flags) {
+		file.newHandles.Store(in.Pid, opened)
+	} else {
+		file.newHandles.Delete(in.Pid) // An earlier handle must not record the O_TRUNC of this call.
+	}
+}
+
+// takeOpenedHandle returns the handle whose O_TRUNC a truncate without a handle may be, or nil.
+func (n *node) takeOpenedHandle(in *fuse.SetAttrIn) *openHandle {
+	opened, ok := n.newHandles.LoadAndDelete(in.Pid)
+	if !ok || in.Size != 0 {
+		return nil
+	}
+	return opened.(*openHandle)
 }

@@ -30,7 +30,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		mayBeLaterPart := f.findPreviousRead(in) != nil
 		if read != nil {
 			byteCount, err = f.readPages(ctx, file, read, in, buffer[:in.Size])
-		} else if byteCount, err = f.readAndCatchUp(ctx, file, in, buffer[:in.Size]); err == nil {
+		} else if byteCount, err = f.readDirect(ctx, in, buffer[:in.Size]); err == nil {
 			err = f.volume.CheckLocks(ctx, file.id)
 		}
 		if err == nil {
@@ -64,25 +64,25 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
-	result, err := opened.file.ReadWithResult(ctx, buffer, int64(in.Offset))
-	if err != nil || result.ByteCount == 0 { // The end of the file is right for any call.
+	byteCount, info, err := opened.file.ReadWithInfo(ctx, buffer, int64(in.Offset))
+	if err != nil || byteCount == 0 { // The end of the file is right for any call.
 		return 0, err
 	}
-	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, opened.openGeneration, result.Committed)
+	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, opened.openGeneration, info)
 	if err == nil {
 		err = opened.checkRead(ctx, describeRead(opened, in), &f.ringOffsets, hasForeignChange)
 	}
 	if err != nil {
 		return 0, err
 	}
-	end := in.Offset + uint64(result.ByteCount)
-	if previous != nil && (result.PlaintextGeneration == 0 || result.PlaintextGeneration != previous.generation) {
+	end, generation := in.Offset+uint64(byteCount), info.GetPlaintextGeneration()
+	if previous != nil && (generation == 0 || generation != previous.generation) {
 		if call, isTraced := traceRead(ctx, opened, in); isTraced && call.offset < in.Offset {
 			return f.restartRead(ctx, opened, in, call, buffer)
 		}
 	}
-	if result.ByteCount == len(buffer) && len(buffer) >= minSplitSize {
-		f.readParts.Add(in.Pid, &readPart{in.Fh, end, result.PlaintextGeneration})
+	if byteCount == len(buffer) && len(buffer) >= minSplitSize {
+		f.readParts.Add(in.Pid, &readPart{in.Fh, end, generation})
 	}
-	return result.ByteCount, nil
+	return byteCount, nil
 }

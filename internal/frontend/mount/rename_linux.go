@@ -44,9 +44,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		defer newParent.changes.recordLocalChange()
-		err := f.syncTree(ctx, parent, oldName)
+		err := f.volume.PrepareRename(ctx, parent.id, oldName)
 		if err == nil && isExchange {
-			err = f.syncTree(ctx, newParent, newName)
+			err = f.volume.PrepareRename(ctx, newParent.id, newName)
 		}
 		if err == nil {
 			err = f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)

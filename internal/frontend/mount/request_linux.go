@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -102,6 +103,9 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	errno := getErrno(err)
 	if (errno == syscall.EIO || errors.Is(err, errcode.LockLost)) && ctx.Err() == nil {
 		f.logger.Error("request failed", "opcode", header.Opcode, "file", target.id, "error", err)
+	}
+	if incomplete, ok := errors.AsType[buffered.IncompleteError](err); ok {
+		f.logger.Error("refused a rename or link", "inode", getInodeNumber(incomplete.File), "error", err)
 	}
 	return fuse.Status(errno)
 }

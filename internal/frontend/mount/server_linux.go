@@ -64,8 +64,6 @@ type fileSystem struct {
 
 	// fileLookups has the last regular file that each thread has looked up.
 	fileLookups *lru.Cache[uint32, lookupResult]
-	// incompleteNames has the names of the files that lost buffered writes before the kernel forgot them.
-	incompleteNames *lru.Cache[format.FileID, []entryKey]
 
 	nodes       *nodeTable
 	handles     handleTable
@@ -129,7 +127,6 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 	f.readParts, _ = lru.New[uint32, *readPart](maxTrackedCallers)
 	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
-	f.incompleteNames, _ = lru.New[format.FileID, []entryKey](buffered.MaxIncompleteFiles)
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
 	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
@@ -243,10 +240,9 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 	return mountOptions
 }
 
-// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway. Write-back
-// without the right to trace needs their requests to recognize O_TRUNC.
+// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.
 func needsPermissionChecks(options Options) bool {
-	return options.AllowOther || os.Geteuid() != 0 || options.WriteBack && !hasTraceCapability()
+	return options.AllowOther || os.Geteuid() != 0
 }
 
 // Serve blocks until the volume is unmounted from outside, or until ctx ends and it has unmounted the

@@ -21,7 +21,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		file.kernel.recordExclusiveLock()
 		file.kernel.takeAnnouncement(in.Pid)
 		defer func() { f.finishExtension(file, end) }()
-		if err := f.volume.Sync(ctx, file.id); err != nil {
+		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
 			return err
 		}
 		if in.Uid != 0 {
@@ -32,7 +32,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		ctx = f.handles.get(in.Fh).file.WithWriteHistory(ctx)
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 		if mayExtend {
-			defer f.volume.CountExtension(ctx, file.id, file.kernel.getMinimumSize(), in.Offset+in.Length)()
+			defer f.volume.CountExtension(ctx, file.kernel.getMinimumSize(), in.Offset+in.Length)()
 		}
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:

@@ -40,7 +40,7 @@ func (f *fileSystem) restartRead(ctx context.Context, opened *openHandle, in *fu
 		return 0, errEndOfCall
 	}
 	data, received := make([]byte, size), make([]byte, in.Offset-call.offset)
-	byteCount, err := opened.file.ReadAtFinalOffsets(ctx, data, int64(call.offset))
+	byteCount, err := opened.file.ReadAt(ctx, data, int64(call.offset))
 	if err != nil || !readMemory(in.Pid, buffers, received) || !bytes.HasPrefix(data[:byteCount], received) {
 		f.joinedReadBytes.Release(int64(size))
 		return 0, errEndOfCall

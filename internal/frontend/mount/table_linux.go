@@ -45,7 +45,7 @@ type node struct {
 	// permissionMutex guards probedChangeCount, the permissionRecord.changeCount of the last probe.
 	permissionMutex   sync.Mutex
 	probedChangeCount uint64
-	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate: see open_truncate_linux.go.
+	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate.
 	newHandles sync.Map
 	lockUses   lockUses
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
@@ -58,8 +58,6 @@ type node struct {
 	sizeGeneration   atomic.Uint64
 	isCorrectingSize atomic.Bool
 	seenChanges      changeHistory
-	// appendPause is set while a reader catches up with the end of the file.
-	appendPause atomic.Pointer[appendPause]
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 }
@@ -211,8 +209,6 @@ type openHandle struct {
 	isReadWrite bool
 	// isAppender is set if the file was opened for writing with O_APPEND.
 	isAppender bool
-	// chasingReadCount is the number of consecutive reads that have returned the last bytes of the file.
-	chasingReadCount atomic.Int32
 	// isSynchronous is set for O_SYNC and O_DSYNC, which fcntl cannot change.
 	isSynchronous bool
 

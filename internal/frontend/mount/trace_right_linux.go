@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"al.essio.dev/pkg/shellescape"
@@ -87,3 +88,10 @@ func (f *fileSystem) checkAnonymousCaller(header *fuse.InHeader) error {
 	})
 	return errnoError(syscall.EPERM)
 }
+
+// hasTraceCapability reports whether this process has CAP_SYS_PTRACE.
+var hasTraceCapability = sync.OnceValue(func() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0
+})

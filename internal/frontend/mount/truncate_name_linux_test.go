@@ -29,10 +29,10 @@ func TestTruncateByPathBesideConditionalChange(t *testing.T) {
 	checkTruncateBesideOneChange(f, volume, "/traced")
 	checkTruncateBesideRepeatedChanges(f, volume)
 	f.rootA = startMount(t, f.cluster, "--write-back").path
-	checkBufferedTruncateBesideChange(f, volume)
+	checkOpenTruncateBesideChange(f, volume)
 }
 
-func checkBufferedTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
+func checkOpenTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
 	f.writeFile(f.onB("buffered"), "original")
 	info, err := volume.Stat(f.Context(), "/buffered")
 	require.NoError(f, err)
@@ -40,8 +40,7 @@ func checkBufferedTruncateBesideChange(f *fixture, volume *blindfs.Volume) {
 	renameErr := volume.RenameIfUnchanged(f.Context(), "/buffered", "/buffered.saved", blindfs.Preconditions{"/buffered": info})
 	f.writeString(file, "new")
 	require.NoError(f, file.Close())
-	// The batch's age, or a close in another test's child process, can commit the truncate first.
-	knownbug.ExpectIntermittentFailure(f, "recheck3", func(t require.TestingT) { require.ErrorIs(t, renameErr, blindfs.ErrModified) })
+	require.ErrorIs(f, renameErr, blindfs.ErrModified)
 }
 
 func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume, namePrefix string) {

@@ -58,7 +58,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle,
 	if mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 { // The kernel's size also omits this mount's write whose caller was killed.
 		change = content.NewExtension(data, int64(in.Offset))
 	}
-	defer f.volume.CountExtension(ctx, opened.fileID, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
+	defer f.volume.CountExtension(ctx, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
 	err := f.volume.CommitIfPrivate(opened.file.WithWriteHistory(ctx), opened.fileID, content.Batch{change}, opened.openGeneration)
 	if errors.Is(err, errcode.Conflict) {
 		return errUntraced

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -129,7 +128,7 @@ func TestUntracedCallsWorkUntilForeignChange(t *testing.T) {
 	f.runCase("BufferedWriteBeforeTruncate", testUntracedExtensionIsNotLost)
 	f.runCase("BufferedCallsAfterChange", func(f *fixture) { testCallsAfterForeignChange(f, unix.Pread, unix.Pwrite) })
 	f.rootA = startMount(t, cluster, "--write-back").path
-	f.runCase("RingOpenWithTruncate", testRingTruncateIsBuffered)
+	f.runCase("RingOpenWithTruncate", testRingTruncateIsCommitted)
 }
 
 // addDirectFlag returns call, but it first sets O_DIRECT on its descriptor.
@@ -289,16 +288,12 @@ func testUntracedExtensionIsNotLost(f *fixture) {
 	f.requireContents("log", "first\nsec")
 }
 
-func testRingTruncateIsBuffered(f *fixture) {
+func testRingTruncateIsCommitted(f *fixture) {
 	skipUnlessRingIsAvailable(f.T)
 	f.writeFile(f.onB("settings"), "version")
-	startTime := time.Now()
 	descriptor, err := runRingOperation(ringOperation{opcode: ringOpenOpcode, descriptor: unix.AT_FDCWD, flags: unix.O_WRONLY | unix.O_TRUNC | unix.O_CLOEXEC}, []byte(f.onA("settings")+"\x00"))
 	require.NoError(f, err)
-	// A buffered change is committed after 5 s, which a paused machine can take.
-	isBuffered := readFile(f.T, f.onB("settings")) == "version" || time.Since(startTime) >= 5*time.Second
-	require.NoError(f, unix.Close(descriptor))
-	require.True(f, isBuffered, "mount B read an empty file before close")
+	defer unix.Close(descriptor)
 	f.requireContents("settings", "")
 }
 

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The reader continues at its offset, like tail -f.
@@ -37,19 +35,16 @@ func TestReaderFollowsBufferedAppend(t *testing.T) {
 		root.runCase(name, func(f *fixture) {
 			defer blockForks()()
 			f.writeFile(f.onB("log"), "")
-			reader, log := f.openFile(f.onB("log"), os.O_RDONLY), f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
+			log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
 			f.writeString(log, localRecord)
+			reader := f.openFile(f.onB("log"), os.O_RDONLY)
 			actual := consumeRecord(f, reader)
 			f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), otherRecord)
 			require.NoError(f, log.Close())
 			actual += readToEnd(f, reader)
 			expected := readFile(f.T, f.onA("log"))
 			require.Contains(f, []string{otherRecord + localRecord, localRecord + otherRecord}, expected)
-			if name == "Seek" { // It passes if the batch's timer commits it early.
-				knownbug.ExpectIntermittentFailure(f, "node3", func(t require.TestingT) { require.Equal(t, expected, actual) })
-			} else {
-				require.Equal(f, expected, actual)
-			}
+			require.Equal(f, expected, actual)
 		})
 	}
 }

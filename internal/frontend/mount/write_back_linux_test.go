@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -20,20 +19,46 @@ import (
 
 func TestWriteBackCommits(t *testing.T) {
 	t.Parallel()
-	allowLoss(t, lostUntracedWrites)
-	runWithWriteBack(t, map[string]func(*fixture){
+	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"TruncateByPathAfterOpen":       testTruncateByPathAfterOpen,
 		"CopyIntoSynchronousDescriptor": testCopyIntoSynchronousDescriptor,
-		"CallsByPathAfterFailedSync":    testCallsByPathAfterFailedSync,
-		"RenameOfForgottenFile":         testRenameOfForgottenFile,
-		"SyncOfNewDescriptor":           testSyncOfNewDescriptorReportsLostWrites,
-		"RewriteCompletesFile":          testRewriteCompletesFile,
-		"PutReportsLostWrites":          testPutReportsLostWrites,
-		"SyncReportsEachLossOnce":       testSyncReportsEachLossOnce,
 		"TruncateOfDescriptorPath":      testTruncateOfDescriptorPathAfterOpen,
-		"TruncateAfterLostCopy":         testTruncateAfterLostCopy,
-		"RewriteIsOneGeneration":        testRewriteIsOneGeneration,
+		"TruncateIsCommittedAtOnce":     testTruncateIsCommittedAtOnce,
+		"CloseKeepsReportedTimes":       testCloseKeepsReportedTimes,
 	})
+}
+
+// This test is not parallel, because another test's child process would keep a descriptor open until its exec.
+func TestFailedCommitOfBufferedWrites(t *testing.T) {
+	allowLoss(t, lostUntracedWrites)
+	runWithWriteBack(t, map[string]func(*fixture){
+		"CallsByPathAfterFailedSync": testCallsByPathAfterFailedSync,
+		"RenameOfForgottenFile":      testRenameOfForgottenFile,
+		"RenameOfAnotherClientsLink": testRenameOfAnotherClientsLink,
+		"SyncOfNewDescriptor":        testSyncOfNewDescriptorReportsLostWrites,
+		"RewriteCompletesFile":       testRewriteCompletesFile,
+		"PutReportsLostWrites":       testPutReportsLostWrites,
+		"SyncReportsEachLossOnce":    testSyncReportsEachLossOnce,
+	})
+}
+
+// git records the fstat from before close in its index.
+func testCloseKeepsReportedTimes(f *fixture) {
+	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
+	f.writeString(file, "record")
+	var expected unix.Stat_t
+	require.NoError(f, errors.Join(unix.Fstat(int(file.Fd()), &expected), file.Close()))
+	actual := f.statPath(f.onB("file"))
+	require.Equal(f, []unix.Timespec{expected.Mtim, expected.Ctim}, []unix.Timespec{actual.Mtim, actual.Ctim})
+}
+
+func testRenameOfAnotherClientsLink(f *fixture) {
+	require.NoError(f, os.Mkdir(f.onA("staging"), 0o755))
+	require.ErrorIs(f, f.openWithFailingWrite("report").Close(), unix.EFBIG)
+	require.NoError(f, os.Link(f.onB("report"), f.onB("staging/report")))
+	require.ErrorIs(f, unix.Rename(f.onA("staging"), f.onA("current")), unix.EFBIG)
+	f.writeFile(f.onA("report"), "complete")
+	require.NoError(f, unix.Rename(f.onA("staging"), f.onA("current")))
 }
 
 // blockForks keeps parallel tests from starting a process, which would close its copy of each descriptor and so commit the batch.
@@ -65,8 +90,9 @@ func testCopyIntoSynchronousDescriptor(f *fixture) {
 
 // openWithFailingWrite creates a file on mount A, and buffers an append whose commit will fail with EFBIG.
 func (f *fixture) openWithFailingWrite(name string) *os.File {
-	file := f.openFile(f.onA(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	file := f.openFile(f.onA(name), os.O_CREATE|os.O_RDWR|os.O_APPEND)
 	require.NoError(f, os.Truncate(f.onB(name), 1<<60))
+	f.Cleanup(func() { _ = os.Remove(f.onB(name)) }) // It would block later cases' renames of directories.
 	f.writeString(file, "past the largest size")
 	return file
 }
@@ -93,20 +119,6 @@ func testSyncOfNewDescriptorReportsLostWrites(f *fixture) {
 	}
 }
 
-// These are the calls of logrotate's copytruncate, which ignores the result of fsync.
-func testTruncateAfterLostCopy(f *fixture) {
-	f.writeFile(f.onB("log"), "record")
-	log := f.openFile(f.onA("log"), os.O_RDWR)
-	_, err := log.Read(make([]byte, 10))
-	require.NoError(f, err)
-	require.ErrorIs(f, f.openWithFailingWrite("log.1").Sync(), unix.EFBIG)
-	require.NoError(f, f.openFile(f.onA("unread"), os.O_RDWR|os.O_CREATE).Truncate(0))
-	require.ErrorIs(f, log.Truncate(0), unix.EFBIG)
-	require.NoError(f, log.Sync())
-	f.requireContents("log", "record")
-	require.NoError(f, log.Truncate(0))
-}
-
 func testRewriteCompletesFile(f *fixture) {
 	require.ErrorIs(f, f.openWithFailingWrite("temporary").Close(), unix.EFBIG)
 	require.ErrorIs(f, os.Rename(f.onA("temporary"), f.onA("file")), unix.EFBIG)
@@ -122,28 +134,20 @@ func testRenameOfForgottenFile(f *fixture) {
 	require.NoError(f, os.Rename(f.onB("draft"), f.onB("staging/draft")))
 	require.NoDirExists(f, f.onA("draft"))
 
-	require.NoError(f, os.Rename(f.onA("unrelated"), f.onA("renamed")))
 	require.ErrorIs(f, unix.Rename(f.onA("staging"), f.onA("current")), unix.EFBIG)
-	require.ErrorIs(f, unix.Renameat2(unix.AT_FDCWD, f.onA("renamed"), unix.AT_FDCWD, f.onA("staging"), unix.RENAME_EXCHANGE), unix.EFBIG)
+	require.ErrorIs(f, unix.Renameat2(unix.AT_FDCWD, f.onA("unrelated"), unix.AT_FDCWD, f.onA("staging"), unix.RENAME_EXCHANGE), unix.EFBIG)
 	require.NoError(f, os.Remove(f.onB("staging/draft/part/report")))
 	require.NoError(f, os.Rename(f.onA("staging"), f.onA("current")))
 }
 
 func testSyncReportsEachLossOnce(f *fixture) {
-	require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
-	log := f.openFile(f.onA("log"), os.O_WRONLY)
-	for range 2 {
-		require.ErrorIs(f, log.Sync(), unix.EFBIG)
-		require.NoError(f, log.Sync())
-		require.NoError(f, log.Sync())
-		reader := f.openFile(f.onA("log"), os.O_RDONLY)
-		require.NoError(f, reader.Sync())
-		require.NoError(f, log.Close())
-		require.ErrorIs(f, f.openWithFailingWrite("log").Close(), unix.EFBIG)
-		// Every fsync fails until the writer's RELEASE, which is asynchronous. A report to observer leaves that of reader.
-		observer := f.openFile(f.onA("log"), os.O_RDONLY)
-		waitUntil(f.T, "the writer's RELEASE has ended the failures", func() bool { return observer.Sync() == nil })
-		log = reader
+	writer := f.openWithFailingWrite("log")
+	earlierReader := f.openFile(f.onA("log"), os.O_RDONLY)
+	require.ErrorIs(f, writer.Close(), unix.EFBIG)
+	for _, file := range []*os.File{f.openFile(f.onA("log"), os.O_WRONLY), earlierReader} {
+		require.ErrorIs(f, file.Sync(), unix.EFBIG)
+		require.NoError(f, file.Sync())
+		require.NoError(f, f.openFile(f.onA("log"), os.O_RDONLY).Sync())
 	}
 }
 
@@ -173,32 +177,14 @@ func testTruncateOfDescriptorPathAfterOpen(f *fixture) {
 	require.Empty(f, readFile(f.T, f.onB("log")))
 }
 
-func testRewriteIsOneGeneration(f *fixture) {
-	f.writeFile(f.onB("settings"), "version")
-	f.repeatCalls(slices.Repeat([]func() error{func() error {
-		descriptor, err := unix.Open(f.onA("settings"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		return unix.Close(descriptor)
-	}}, 2)...)
-	rewrite := func() (visibleContents string) {
-		defer blockForks()()
-		file := f.openFile(f.onA("settings"), os.O_WRONLY|os.O_TRUNC)
-		visibleContents = readFile(f.T, f.onB("settings"))
-		f.writeString(file, "version")
-		require.NoError(f, file.Close())
-		return visibleContents
-	}
-	check := func(t require.TestingT) {
-		for range 30 {
-			// A buffered change is committed after 5 s, which a paused machine can take.
-			if startTime := time.Now(); rewrite() == "" {
-				require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second, "mount B read an empty file before close")
-			}
-		}
-	}
-	check(f)
+func testTruncateIsCommittedAtOnce(f *fixture) {
+	defer blockForks()()
+	f.writeFile(f.onB("settings"), "old")
+	file := f.openFile(f.onA("settings"), os.O_WRONLY|os.O_TRUNC)
+	require.Empty(f, readFile(f.T, f.onB("settings")))
+	f.writeString(file, "new version")
+	require.NoError(f, file.Truncate(3))
+	require.Equal(f, "new", readFile(f.T, f.onB("settings")))
 }
 
 // runWithWriteBack runs each case with a mount A that has --write-back and traces its callers. No untraced write is buffered.

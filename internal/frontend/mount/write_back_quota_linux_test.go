@@ -57,3 +57,16 @@ func TestOpenWithoutLookupKeepsTruncatedSize(t *testing.T) {
 	require.NoError(t, second.Close())
 	require.Equal(t, "record", readFile(t, f.onB("file")))
 }
+
+// logrotate's copytruncate checks only write before it empties the log.
+func TestWriteFailsAfterAnotherClientHasUsedTheQuota(t *testing.T) {
+	t.Parallel()
+	f := newQuotaFixture(t)
+	file := f.openFile(f.onA("log.1"), os.O_WRONLY|os.O_CREATE)
+	f.writeString(file, "record")
+	f.writeFile(f.onB("other"), repeatByte('a', 6<<20))
+	_, err := file.Write(make([]byte, 4<<20))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.NoError(t, file.Close())
+	require.Equal(t, "record", readFile(t, f.onB("log.1")))
+}

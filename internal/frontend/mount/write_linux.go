@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 func describeWrite(opened *openHandle, in *fuse.WriteIn) dataRequest {
@@ -26,7 +25,6 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 			return err
 		}
-		file.waitForReader(ctx)
 		f.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
 		position.previous = f.takePreviousPart(in)
@@ -46,12 +44,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				return err
 			}
 		}
-		isSynchronous := in.Flags&syscall.O_DSYNC != 0 // O_SYNC includes the bit of O_DSYNC.
-		if isSynchronous {
-			ctx = buffered.WithImmediateCommit(ctx)
-		}
 		err := f.applyWrite(ctx, opened, in, data, position)
-		if err == nil && isSynchronous {
+		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = opened.file.CheckCommitted(ctx)
 		}
 		if err == nil {
@@ -81,6 +75,15 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 	return err
 }
 
+// applyChange applies a write or append, which write-back may buffer. flags are those of its WRITE request. A file with
+// cached pages is not buffered, because its page faults would hold their page locks during the commit.
+func (f *fileSystem) applyChange(ctx context.Context, file *node, opened *openHandle, change content.Change, flags uint32) error {
+	if f.options.WriteBack && !opened.isSynchronous && flags&syscall.O_DSYNC == 0 && !file.kernel.hasCachedPages.Load() {
+		return opened.file.Buffer(ctx, change)
+	}
+	return opened.file.Apply(ctx, change)
+}
+
 func newChange(data []byte, offset uint64, isAppend bool) content.Change {
 	if isAppend {
 		return content.NewAppend(data)
@@ -95,9 +98,6 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 			return err
 		}
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
-			return err
-		}
-		if err := f.volume.Sync(ctx, file.id); err != nil { // The descriptor may be read-only.
 			return err
 		}
 		return f.handles.get(in.Fh).file.ReportEarlierFailure()
