@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -15,6 +16,11 @@ linters:
     - unconvert
     - unparam
     - usetesting
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^context\.WithValue$
+          msg: pass an argument or a handle, so that the call shows it
   exclusions:
     presets:
       - std-error-handling

@@ -9,16 +9,16 @@ import "context"
 // maxCurrentBaseCommits bounds the attempts of applyToCurrentBase, which concurrent writers could starve.
 const maxCurrentBaseCommits = 4
 
-type bufferedChangesKey struct{}
-
-// WithBufferedChanges returns the context for a commit of changes whose calls have already returned.
-func WithBufferedChanges(ctx context.Context) context.Context {
-	return context.WithValue(ctx, bufferedChangesKey{}, true)
+// MarkBuffered returns the handle for a commit of changes whose calls have already returned.
+func (s *Store) MarkBuffered() *Store {
+	derived := *s
+	derived.checks.isBuffered = true
+	return &derived
 }
 
 // mayPrecedeStores reports whether stores into a mapping can be waiting for the commit of buffered changes.
-func (t *transaction) mayPrecedeStores(ctx context.Context) bool {
-	return ctx.Value(bufferedChangesKey{}) != nil && t.file.store.leases.IsPinned(getLeasedObject(t.file.ID))
+func (t *transaction) mayPrecedeStores() bool {
+	return t.checks.isBuffered && t.file.store.leases.IsPinned(getLeasedObject(t.file.ID))
 }
 
 // applyToCurrentBase commits directly from the base of a linearizable lookup, so an editor's refusal is final.

@@ -18,25 +18,14 @@ import (
 // maxNameCheckCount bounds the checks for one commit. After the first, the leader delays new freezes while the lease lasts.
 const maxNameCheckCount = 4
 
-// ErrNameChanged means that a mutation under WithNameCheck did not apply, and that its path must be resolved again.
+// ErrNameChanged means that a mutation with a NameResolver did not apply, and that its path must be resolved again.
 var ErrNameChanged error = errcode.New(errcode.FileDeleted, "the path no longer leads to the file")
 
 // NameResolver returns the file that a path leads to now.
 type NameResolver func(context.Context) (format.FileID, error)
 
-type nameResolverKey struct{}
-
-// WithNameCheck returns a context whose mutations fail with ErrNameChanged if a conditional change of names has
-// taken their file from the path of resolve.
-func WithNameCheck(ctx context.Context, resolve NameResolver) context.Context {
-	return context.WithValue(ctx, nameResolverKey{}, resolve)
-}
-
-// enableNameCheck applies an enclosing WithNameCheck. Most files were never frozen, so it starts with a count of 0.
-func (t *transaction) enableNameCheck(ctx context.Context) {
-	if t.checks.resolveName == nil {
-		t.checks.resolveName, _ = ctx.Value(nameResolverKey{}).(NameResolver)
-	}
+// enableNameCheck applies the NameResolver, if there is one. Most files were never frozen, so it starts with a count of 0.
+func (t *transaction) enableNameCheck() {
 	if t.checks.resolveName != nil && !t.isCreation {
 		t.expectedFreezes = &wire.FreezeCount{}
 	}

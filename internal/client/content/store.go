@@ -56,6 +56,8 @@ type mutationChecks struct {
 	history     *WriteHistory
 	resolveName NameResolver
 	modeGuard   ModeGuard
+	// isBuffered is set by MarkBuffered.
+	isBuffered bool
 }
 
 // storeState is shared by all handles.

@@ -84,7 +84,7 @@ func (t *transaction) run(ctx context.Context) (offset int64, err error) {
 			return 0, err
 		}
 	}
-	t.enableNameCheck(ctx)
+	t.enableNameCheck()
 	if err := t.checkMode(ctx); err != nil {
 		return 0, err
 	}
@@ -123,7 +123,7 @@ func (t *transaction) runAttempts(ctx context.Context) (offset int64, err error)
 		}
 		t.operation = nil // No shard has seen it, so a new operation cannot apply the mutations twice.
 	}
-	t.extendHistory(ctx)
+	t.extendHistory()
 	return t.file.openResult(ctx, t.operation.ID, &t.mutations[0], sealedResult)
 }
 
@@ -146,7 +146,7 @@ func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error
 		return nil, err
 	}
 	var result outcome
-	mayPrecedeStores := t.mayPrecedeStores(ctx)
+	mayPrecedeStores := t.mayPrecedeStores()
 	if !mayPrecedeStores {
 		result, err = t.applyToSelectedBase(ctx)
 	}

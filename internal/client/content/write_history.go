@@ -4,7 +4,6 @@ package content
 // place, and its program would publish that. So each of its commits requires the generation of the previous one.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,22 +31,6 @@ type historyState struct {
 	// hasUnknownGeneration is set once a reply has named none, as for a duplicate or a combined operation.
 	hasUnknownGeneration bool
 	isLost               bool
-}
-
-type writeHistoryKey struct{ file format.FileID }
-
-// WithWriteHistory returns a context whose mutations of a file extend history, and fail with DataMissing if a
-// recovery may have lost a part of it.
-func WithWriteHistory(ctx context.Context, id format.FileID, history *WriteHistory) context.Context {
-	return context.WithValue(ctx, writeHistoryKey{id}, history)
-}
-
-// getWriteHistory returns the history of an enclosing WithWriteHistory, or an empty one.
-func getWriteHistory(ctx context.Context, id format.FileID) *WriteHistory {
-	if history, found := ctx.Value(writeHistoryKey{id}).(*WriteHistory); found {
-		return history
-	}
-	return &WriteHistory{}
 }
 
 // CheckWriteHistory fails with ErrWritesLost if a recovery may have lost a part of history. It sends a request only
@@ -123,19 +106,20 @@ func (h *WriteHistory) IncludeCommit(other *WriteHistory) {
 
 // checkHistory precedes an attempt. A recovered shard accepts the old sessions for a while, so the commit repeats the check.
 func (t *transaction) checkHistory(ctx context.Context) error {
-	history := cmp.Or(t.checks.history, getWriteHistory(ctx, t.file.ID))
+	history := t.checks.history
+	if history == nil {
+		return nil
+	}
 	if err := history.check(ctx, t.file.store, t.file.ID, t.operation.ID.Session); err != nil {
 		return err
 	}
-	generation := history.getState().generation
-	if generation == 0 {
-		return nil
-	}
-	t.requiredGeneration = generation
+	t.requiredGeneration = history.getState().generation
 	return nil
 }
 
 // extendHistory follows the attempt that has applied.
-func (t *transaction) extendHistory(ctx context.Context) {
-	cmp.Or(t.checks.history, getWriteHistory(ctx, t.file.ID)).recordCommit(t.operation.ID.Session, t.requiredGeneration, t.committedGeneration)
+func (t *transaction) extendHistory() {
+	if history := t.checks.history; history != nil {
+		history.recordCommit(t.operation.ID.Session, t.requiredGeneration, t.committedGeneration)
+	}
 }

@@ -42,7 +42,7 @@ type Conflict struct {
 // a release is still carried out, and an acquisition may be.
 //
 // Locks end with the client's session. Until their owner has released them, mutations that depend on
-// them (see WithScope) and that owner's acquisitions on the file fail with LockLost. But see
+// them (see Scope) and that owner's acquisitions on the file fail with LockLost. But see
 // session.Volume.SetRecoveryEnabled.
 func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock) (*Conflict, error) {
 	for _, change := range changes {

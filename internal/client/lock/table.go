@@ -16,13 +16,8 @@ import (
 // Scope reports whether a call depends on a lock that the client holds on file.
 type Scope func(file format.FileID, held Lock) bool
 
-type lockScopeKey struct{}
-
-// WithScope returns a context whose mutations depend only on the locks in scope. By default a
-// mutation depends on every lock of its client, since a lock on one file often guards others.
-func WithScope(ctx context.Context, scope Scope) context.Context {
-	return context.WithValue(ctx, lockScopeKey{}, scope)
-}
+// IncludeEveryLock is the Scope of a mutation that has no caller of its own.
+func IncludeEveryLock(format.FileID, Lock) bool { return true }
 
 type lockKey struct {
 	volume format.VolumeID
@@ -150,9 +145,6 @@ func (t *Table) NewGuard(scope Scope) session.Guard {
 // cannot be recovered. If it succeeds, the operation and its locks belong to the same session. A shard refuses the
 // operations of an expired session, so the operation applies only while those locks are held.
 func (t *Table) checkSession(ctx context.Context, sessionID uint64, scope Scope) error {
-	if scope == nil {
-		scope, _ = ctx.Value(lockScopeKey{}).(Scope)
-	}
 	for _, locked := range t.listExpired(sessionID) {
 		if scope == nil || slices.ContainsFunc(locked.held, func(held Lock) bool { return scope(locked.file.ID, held) }) {
 			if err := locked.requireRecovery(ctx); err != nil {

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -94,11 +96,11 @@ func (f *File) RecordLossOfKilledWriter() {
 func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
 
 // Link is client.Volume.Link, but fails for an incomplete file.
-func (v *Volume) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {
+func (v *Volume) Link(ctx context.Context, scope lock.Scope, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {
 	if err := v.checkComplete(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Volume.Link(ctx, id, parent, name, replace)
+	return v.Require(client.Preconditions{LockScope: scope}).Link(ctx, id, parent, name, replace)
 }
 
 // PrepareRename commits the buffered writes that the rename of an entry would publish, and fails if one is lost.

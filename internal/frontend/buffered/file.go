@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -52,9 +54,14 @@ func (v *Volume) removeFile(f *File) {
 	}
 }
 
-// WithWriteHistory is content.WithWriteHistory, for a change through f that bypasses Apply.
-func (f *File) WithWriteHistory(ctx context.Context) context.Context {
-	return content.WithWriteHistory(ctx, f.id, f.history)
+// RequireHistory returns the handle for a change through f that bypasses Apply, and depends on the locks in scope.
+func (f *File) RequireHistory(scope lock.Scope) *client.Volume {
+	return f.volume.Require(f.GetPreconditions(scope))
+}
+
+// GetPreconditions returns those of RequireHistory.
+func (f *File) GetPreconditions(scope lock.Scope) client.Preconditions {
+	return client.Preconditions{History: f.history, LockScope: scope}
 }
 
 // IncludeCommit is content.WriteHistory.IncludeCommit.
@@ -83,20 +90,20 @@ func (f *File) readCommitted(ctx context.Context, destination []byte, offset int
 }
 
 // Apply commits a change after the file's buffered writes. If it fails, it fails alone. It does not keep the change's data.
-func (f *File) Apply(ctx context.Context, change content.Change) error {
+func (f *File) Apply(ctx context.Context, scope lock.Scope, change content.Change) error {
 	if f.buffer != nil && change.Validate() == nil {
 		defer f.volume.finishSpace(f.countChange(ctx, change))
 	}
-	return f.commitChange(ctx, change)
+	return f.commitChange(ctx, scope, change)
 }
 
-func (f *File) commitChange(ctx context.Context, change content.Change) error {
+func (f *File) commitChange(ctx context.Context, scope lock.Scope, change content.Change) error {
 	if f.buffer != nil {
 		if err := f.Sync(ctx); err != nil {
 			return err
 		}
 	}
-	return f.recordReport(f.recordLostHistory(f.volume.commitChange(f.WithWriteHistory(ctx), f.id, change)))
+	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetPreconditions(scope), f.id, change)))
 }
 
 // Sync commits the file's buffered writes, and fails unless every change that was made through f is durable.

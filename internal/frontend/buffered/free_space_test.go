@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -33,7 +34,7 @@ func TestWriteThatExceedsQuotaFails(t *testing.T) {
 		f.setQuota(100)
 		data := f.drawBytes(60 * format.BlockSize)
 		f.apply(content.NewAppend(data))
-		require.ErrorIs(f, f.file.Buffer(f.Context(), content.NewAppend(data)), errcode.NoSpace)
+		require.ErrorIs(f, f.file.Buffer(f.Context(), nil, content.NewAppend(data)), errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
 		f.requireCommitted(data)
 	})
@@ -84,13 +85,13 @@ func TestChangePastQuotaFailsAlone(t *testing.T) {
 		return func(f *fixture) error {
 			other := f.createOtherFile(nil)
 			defer other.Close()
-			return other.Buffer(f.Context(), change)
+			return other.Buffer(f.Context(), nil, change)
 		}
 	}
 	for name, call := range map[string]func(*fixture) error{
-		"sparse write":           func(f *fixture) error { return f.file.Buffer(f.Context(), content.NewWrite([]byte("x"), 2*size)) },
-		"synchronous write":      func(f *fixture) error { return f.file.Apply(f.Context(), content.NewWrite([]byte("x"), 2*size)) },
-		"truncate":               func(f *fixture) error { return f.file.Apply(f.Context(), content.NewTruncate(2*size)) },
+		"sparse write":           func(f *fixture) error { return f.file.Buffer(f.Context(), nil, content.NewWrite([]byte("x"), 2*size)) },
+		"synchronous write":      func(f *fixture) error { return f.file.Apply(f.Context(), nil, content.NewWrite([]byte("x"), 2*size)) },
+		"truncate":               func(f *fixture) error { return f.file.Apply(f.Context(), nil, content.NewTruncate(2*size)) },
 		"write to other file":    changeOtherFile(content.NewWrite([]byte("x"), size)),
 		"truncate of other file": changeOtherFile(content.NewTruncate(size)),
 	} {
@@ -116,7 +117,7 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 				f.setQuota(uint64(quotaBlocks))
 				f.apply(content.NewAppend([]byte("fetches the free quota")))
 				require.NoError(f, f.other.Truncate(f.Context(), other.id, (quotaBlocks-10)*format.BlockSize))
-				writeErr := f.file.Buffer(f.Context(), content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
+				writeErr := f.file.Buffer(f.Context(), nil, content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
 				require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
 				check := func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) }
 				if quotaBlocks > marginBlocks {
@@ -130,14 +131,14 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 }
 
 func TestWriteReportsLostBatch(t *testing.T) {
-	for name, write := range map[string]func(*File, context.Context, content.Change) error{"buffered": (*File).Buffer, "synchronous": (*File).Apply} {
+	for name, write := range map[string]func(*File, context.Context, lock.Scope, content.Change) error{"buffered": (*File).Buffer, "synchronous": (*File).Apply} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 				f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
 				f.setQuota(1)
 				require.ErrorIs(f, f.volume.checkComplete(f.Context(), f.id), errcode.NoSpace)
 				f.setQuota(0)
-				require.ErrorIs(f, write(f.file, f.Context(), content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
+				require.ErrorIs(f, write(f.file, f.Context(), nil, content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
 				require.NoError(f, f.volume.checkComplete(f.Context(), f.id))
 			})
 		})
@@ -160,9 +161,11 @@ func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
 		// The write waits for memory after its check of the quota.
 		require.True(f, f.volume.bufferedBlocks.TryAcquire(maxBufferedBlocks))
 		result := make(chan error)
-		go func() { result <- f.file.Buffer(f.Context(), content.NewAppend(make([]byte, 60*format.BlockSize))) }()
+		go func() {
+			result <- f.file.Buffer(f.Context(), nil, content.NewAppend(make([]byte, 60*format.BlockSize)))
+		}()
 		time.Sleep(spaceWaitTimeout)
-		require.NoError(f, other.Apply(f.Context(), content.NewTruncate((limitBlocks-30)*format.BlockSize)))
+		require.NoError(f, other.Apply(f.Context(), nil, content.NewTruncate((limitBlocks-30)*format.BlockSize)))
 		f.volume.bufferedBlocks.Release(maxBufferedBlocks)
 		require.ErrorIs(f, <-result, errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
@@ -191,7 +194,7 @@ func TestTruncateFreesQuotaAtOnce(t *testing.T) {
 		defer other.Close()
 		require.NoError(f, f.other.Truncate(f.Context(), other.id, limitBlocks*format.BlockSize))
 		f.setQuota(limitBlocks)
-		require.NoError(f, other.Buffer(f.Context(), content.NewTruncate(0)))
+		require.NoError(f, other.Buffer(f.Context(), nil, content.NewTruncate(0)))
 		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
 		require.NoError(f, f.file.Sync(f.Context()))
 	})
@@ -204,8 +207,8 @@ func TestWriteDoesNotWaitForRefusedWriteOfOtherFile(t *testing.T) {
 		other := f.createOtherFile(nil)
 		defer other.Close()
 		tooLarge, result := content.NewAppend(make([]byte, 100*format.BlockSize)), make(chan error, 1)
-		require.ErrorIs(f, other.Buffer(f.Context(), tooLarge), errcode.NoSpace)
-		go func() { result <- other.Buffer(f.Context(), tooLarge) }()
+		require.ErrorIs(f, other.Buffer(f.Context(), nil, tooLarge), errcode.NoSpace)
+		go func() { result <- other.Buffer(f.Context(), nil, tooLarge) }()
 		time.Sleep(time.Millisecond)
 		f.apply(content.NewAppend(make([]byte, format.BlockSize)))
 		require.Empty(f, result)

@@ -18,7 +18,7 @@ func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), f.Context()
 		require.True(f, clienttest.TryLock(f.T, f.volume.Volume, f.id, exclusiveLock))
-		require.NoError(f, f.file.Apply(ctx, content.NewAppend([]byte("synchronous"))))
+		require.NoError(f, f.file.Apply(ctx, nil, content.NewAppend([]byte("synchronous"))))
 		time.Sleep(10 * time.Second)
 
 		f.cluster.Net.Isolate(localHost)

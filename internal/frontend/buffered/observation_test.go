@@ -38,7 +38,7 @@ func TestObservedAppendKeepsItsOffset(t *testing.T) {
 		"stat":   func(f *fixture) (int, error) { return getSize(f.volume.Stat(f.Context(), f.id)) },
 		"lookup": func(f *fixture) (int, error) { return getSize(f.volume.Lookup(f.Context(), format.RootID, fileName)) },
 		"chown": func(f *fixture) (int, error) {
-			return getSize(f.volume.SetAttributes(f.Context(), f.id, namespace.AttributeChange{UID: new(uint32(1))}))
+			return getSize(f.volume.SetAttributes(f.Context(), nil, f.id, namespace.AttributeChange{UID: new(uint32(1))}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,7 +61,7 @@ func TestNothingIsBufferedWhileSecondFileIsOpen(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.apply(content.NewAppend([]byte("1")))
 		second := f.volume.OpenFile(f.id, true)
-		require.NoError(f, second.Buffer(f.Context(), content.NewAppend([]byte("2"))))
+		require.NoError(f, second.Buffer(f.Context(), nil, content.NewAppend([]byte("2"))))
 		f.apply(content.NewAppend([]byte("3")))
 		f.requireCommitted([]byte("123"))
 		require.NoError(f, second.Close())

@@ -30,6 +30,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -115,17 +116,17 @@ func (v *Volume) WaitForCommit(ctx context.Context, id format.FileID) error {
 }
 
 // Truncate is client.Volume.Truncate.
-func (v *Volume) Truncate(ctx context.Context, id format.FileID, length int64) error {
+func (v *Volume) Truncate(ctx context.Context, required client.Preconditions, id format.FileID, length int64) error {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
-	return v.commitChange(ctx, id, content.NewTruncate(length))
+	return v.commitChange(ctx, required, id, content.NewTruncate(length))
 }
 
 // commitChange commits a change that is in no batch.
-func (v *Volume) commitChange(ctx context.Context, id format.FileID, change content.Change) error {
+func (v *Volume) commitChange(ctx context.Context, required client.Preconditions, id format.FileID, change content.Change) error {
 	batch := content.Batch{change}
-	if err := v.Commit(ctx, id, batch); err != nil {
+	if err := v.Require(required).Commit(ctx, id, batch); err != nil {
 		return err
 	}
 	if batch.ReplacesContents() {
@@ -140,11 +141,11 @@ func (v *Volume) commitChange(ctx context.Context, id format.FileID, change cont
 }
 
 // SetAttributes is client.Volume.SetAttributes.
-func (v *Volume) SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
+func (v *Volume) SetAttributes(ctx context.Context, scope lock.Scope, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Volume.SetAttributes(ctx, id, change)
+	return v.Require(client.Preconditions{LockScope: scope}).SetAttributes(ctx, id, change)
 }
 
 // Stat is client.Volume.Stat.

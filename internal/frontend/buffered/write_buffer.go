@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -61,10 +62,10 @@ var (
 )
 
 // Buffer is Apply, but returns before the commit if write-back may buffer change. It does not keep the change's data.
-func (f *File) Buffer(ctx context.Context, change content.Change) error {
+func (f *File) Buffer(ctx context.Context, scope lock.Scope, change content.Change) error {
 	if !f.volume.hasOneFile(f.id) || change.IsTruncate() || change.Validate() != nil || change.GetBlockCount() > maxBatchBlocks ||
 		f.volume.HasLostLocks() { // The commit of a batch depends on every lock, and that of Apply only on its caller's.
-		return f.Apply(ctx, change)
+		return f.Apply(ctx, scope, change)
 	}
 	space := f.countChange(ctx, change)
 	err := f.addToBatch(ctx, change, space)
@@ -73,7 +74,7 @@ func (f *File) Buffer(ctx context.Context, change content.Change) error {
 	}
 	defer f.volume.finishSpace(space)
 	if errors.Is(err, errSpaceLow) {
-		return f.commitChange(ctx, change)
+		return f.commitChange(ctx, scope, change)
 	}
 	return f.recordReport(err)
 }
@@ -144,7 +145,7 @@ func (f *File) startCommit(ctx context.Context) error {
 		defer close(ended)
 		defer f.buffer.commitSlot.Release(1)
 		defer v.releaseBatch(pending)
-		if err := v.Commit(content.WithBufferedChanges(f.WithWriteHistory(v.lifetime)), f.id, pending.batch); err != nil {
+		if err := f.RequireHistory(lock.IncludeEveryLock).MarkBuffered().Commit(v.lifetime, f.id, pending.batch); err != nil {
 			f.recordFailure(err)
 		}
 		v.recordCommit(f.id)

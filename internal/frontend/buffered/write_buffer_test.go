@@ -159,7 +159,7 @@ func TestModifyTimeOutlivesEarlierBufferedWrites(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		expected := time.Unix(1234, 0)
 		f.apply(content.NewAppend([]byte("data")))
-		_, err := f.volume.SetAttributes(f.Context(), f.id, namespace.AttributeChange{ModifyTime: &expected})
+		_, err := f.volume.SetAttributes(f.Context(), nil, f.id, namespace.AttributeChange{ModifyTime: &expected})
 		require.NoError(f, err)
 		require.NoError(f, f.file.Sync(f.Context()))
 		info, err := f.other.Stat(f.Context(), f.id)

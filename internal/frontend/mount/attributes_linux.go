@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -135,7 +136,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			return err
 		}
 		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
-			if err := f.clearSetID(ctx, n); err != nil {
+			if err := f.clearSetID(ctx, n, in.Pid); err != nil {
 				return err
 			}
 		}
@@ -159,7 +160,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		var info namespace.Info
 		if change != (namespace.AttributeChange{}) {
-			info, err = f.volume.SetAttributes(ctx, n.id, change)
+			info, err = f.volume.SetAttributes(ctx, newLockScope(n, in.Pid), n.id, change)
 		} else {
 			info, err = f.volume.Stat(ctx, n.id)
 		}
@@ -176,18 +177,20 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	}
 	defer n.holdReadsDuringTruncate()()
 	if handle, ok := in.GetFh(); ok {
-		return f.handles.get(handle).file.Apply(ctx, content.NewTruncate(int64(in.Size)))
+		return f.handles.get(handle).file.Apply(ctx, newLockScope(n, in.Pid), content.NewTruncate(int64(in.Size)))
 	}
 	// A truncate(2) must not fail for the handle's earlier writes.
+	required := client.Preconditions{LockScope: newLockScope(n, in.Pid)}
 	if opened := n.takeOpenedHandle(in); opened != nil && !opened.file.MayHaveLostWrites() {
-		ctx = opened.file.WithWriteHistory(ctx)
+		required = opened.file.GetPreconditions(required.LockScope)
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
 	}
 	defer f.volume.CountExtension(ctx, n.kernel.getMinimumSize(), in.Size)()
 	// An alias is not refused, because refuseAlias can wait for a link that needs the caller's lock of the inode.
-	err := f.volume.Truncate(f.withLastLookupCheck(ctx, in.Pid, n), n.id, int64(in.Size))
+	required.ResolveName = f.takeLastLookupResolver(in.Pid, n)
+	err := f.volume.Truncate(ctx, required, n.id, int64(in.Size))
 	if original := f.nodes.find(n.id); err == nil && n.isAlias && original != nil {
 		f.synchronizeFile(original)
 		_ = f.refreshKernelSize(ctx, original, in.Pid) // Otherwise mappings see the size at the next stat.
@@ -218,11 +221,11 @@ func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {
 
 // clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
 // saves the kernel a GETATTR and a GETXATTR before each of them.
-func (f *fileSystem) clearSetID(ctx context.Context, n *node) error {
+func (f *fileSystem) clearSetID(ctx context.Context, n *node, threadID uint32) error {
 	if mode, err := f.fetchMode(ctx, n); err != nil || mode == namespace.RemoveSetID(mode) {
 		return err
 	}
-	info, err := f.volume.ClearSetID(ctx, n.id)
+	info, err := f.requireLocks(n, threadID).ClearSetID(ctx, n.id)
 	if err == nil {
 		n.recordAttributes(info, new(fuse.Attr))
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/lock"
 )
 
 const (
@@ -51,15 +50,14 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
 		}
-		ctx = lock.WithScope(ctx, newLockScope(destination, in.Pid))
 		if err == nil && in.Uid != 0 {
-			err = f.clearSetID(ctx, destination)
+			err = f.clearSetID(ctx, destination, in.Pid)
 		}
 		if err != nil || byteCount == 0 {
 			return err
 		}
 		output := f.handles.get(in.FhOut)
-		if err = f.applyChange(ctx, destination, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
+		if err = f.applyChange(ctx, destination, in.Pid, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
 			err = output.file.CheckCommitted(ctx)
 		}
 		if err == nil {

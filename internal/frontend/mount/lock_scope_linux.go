@@ -10,9 +10,15 @@ import (
 	"os"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
+
+// requireLocks returns the handle for a mutation that depends on the locks of newLockScope.
+func (f *fileSystem) requireLocks(target *node, threadID uint32) *client.Volume {
+	return f.volume.Require(client.Preconditions{LockScope: newLockScope(target, threadID)})
+}
 
 // newLockScope returns the locks on which a request depends: those on its file, and those under which its caller
 // can be acting. Only lost locks are ever tested.
@@ -21,9 +27,6 @@ func newLockScope(target *node, threadID uint32) lock.Scope {
 		return file == target.id || !isUnrelated(listAncestry(uint32(readStatusField(threadID, "Tgid", 10))), listHolderAncestry(held))
 	}
 }
-
-// dependOnEveryLock is the scope of a request that has no caller of its own.
-func dependOnEveryLock(format.FileID, lock.Lock) bool { return true }
 
 // processIdentity differs between two processes that have had the same ID.
 type processIdentity struct {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -107,14 +108,13 @@ func (c *pageCache) writeMappedPages(file *node, opened *openHandle, offset uint
 }
 
 func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *writeback) error {
-	ctx = lock.WithScope(ctx, dependOnEveryLock)  // The caller is whoever caused the writeback, not who stored.
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}
-	ctx = opened.file.WithWriteHistory(ctx)
+	volume := opened.file.RequireHistory(lock.IncludeEveryLock) // The caller is whoever caused the writeback, not who stored.
 	firstBlock := w.firstBlock
 	for part := range slices.Chunk(w.data, content.MaxBatchLength*format.BlockSize) {
-		if err := c.commitStores(ctx, w, firstBlock, part); err != nil {
+		if err := c.commitStores(ctx, volume, w, firstBlock, part); err != nil {
 			return err
 		}
 		firstBlock += content.MaxBatchLength
@@ -122,7 +122,7 @@ func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *
 	return nil
 }
 
-func (c *pageCache) commitStores(ctx context.Context, w *writeback, firstBlock uint64, data []byte) error {
+func (c *pageCache) commitStores(ctx context.Context, volume *client.Volume, w *writeback, firstBlock uint64, data []byte) error {
 	if w.pages.isPoisoned.Load() {
 		return errPoisoned
 	}
@@ -140,7 +140,7 @@ func (c *pageCache) commitStores(ctx context.Context, w *writeback, firstBlock u
 		}
 		blocks = append(blocks, dirtyBlock{found, original, part})
 	}
-	err := c.volume.EditBlocks(ctx, w.file.id, firstBlock, len(blocks), sinceGeneration, func(index uint64, current []byte) error {
+	err := volume.EditBlocks(ctx, w.file.id, firstBlock, len(blocks), sinceGeneration, func(index uint64, current []byte) error {
 		if !blocks[index-firstBlock].mergeStores(current) {
 			return errcode.New(errcode.Conflict, "stores into mapped block %d cannot be told from a concurrent change of its page", index)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -83,7 +84,7 @@ func describeInode(parent *node, caller fuse.Caller, unixMode uint32) namespace.
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		return f.volume.Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
+		return f.requireLocks(parent, in.Pid).Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
 	})
 }
 
@@ -91,7 +92,7 @@ func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name str
 	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		inode := describeInode(parent, in.Caller, in.Mode)
 		inode.Device = uint64(in.Rdev)
-		return f.volume.Create(ctx, parent.id, name, inode)
+		return f.requireLocks(parent, in.Pid).Create(ctx, parent.id, name, inode)
 	})
 }
 
@@ -99,7 +100,7 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 	return f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		inode := describeInode(parent, header.Caller, syscall.S_IFLNK|0o777)
 		inode.Target = target
-		return f.volume.Create(ctx, parent.id, name, inode)
+		return f.requireLocks(parent, header.Pid).Create(ctx, parent.id, name, inode)
 	})
 }
 
@@ -109,19 +110,19 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte,
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		return f.volume.Link(ctx, f.nodes.get(in.Oldnodeid).id, parent.id, name, false)
+		return f.volume.Link(ctx, newLockScope(parent, in.Pid), f.nodes.get(in.Oldnodeid).id, parent.id, name, false)
 	})
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handleRemoval(interrupt, header, name, f.volume.Unlink)
+	return f.handleRemoval(interrupt, header, name, (*client.Volume).Unlink)
 }
 
 func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handleRemoval(interrupt, header, name, f.volume.RemoveDirectory)
+	return f.handleRemoval(interrupt, header, name, (*client.Volume).RemoveDirectory)
 }
 
-func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(context.Context, format.FileID, string) error) fuse.Status {
+func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(*client.Volume, context.Context, format.FileID, string) error) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
 			return err
@@ -129,7 +130,7 @@ func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHea
 		if err := f.recheckStickyBit(ctx, parent, name, header.Caller); err != nil {
 			return err
 		}
-		err := remove(ctx, parent.id, name)
+		err := remove(f.requireLocks(parent, header.Pid), ctx, parent.id, name)
 		if err == nil {
 			f.nodes.removeName(entryKey{parent.id, name})
 		}

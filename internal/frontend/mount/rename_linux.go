@@ -49,7 +49,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			err = f.volume.PrepareRename(ctx, newParent.id, newName)
 		}
 		if err == nil {
-			err = f.volume.Rename(ctx, parent.id, oldName, newParent.id, newName, flags)
+			err = f.requireLocks(parent, in.Pid).Rename(ctx, parent.id, oldName, newParent.id, newName, flags)
 		}
 		if err != nil {
 			return err

@@ -13,7 +13,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -93,7 +92,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	}
 	f.confirmDirectoryMove(callerID, header.Opcode, target)
 	defer f.activity.recordRequest(header.Opcode, target)
-	err := handler(lock.WithScope(ctx, newLockScope(target, callerID)), target)
+	err := handler(ctx, target)
 	if err == nil {
 		return fuse.OK
 	}

@@ -25,23 +25,23 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			return err
 		}
 		if in.Uid != 0 {
-			if err := f.clearSetID(ctx, file); err != nil {
+			if err := f.clearSetID(ctx, file, in.Pid); err != nil {
 				return err
 			}
 		}
-		ctx = f.handles.get(in.Fh).file.WithWriteHistory(ctx)
+		volume := f.handles.get(in.Fh).file.RequireHistory(newLockScope(file, in.Pid))
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 		if mayExtend {
 			defer f.volume.CountExtension(ctx, file.kernel.getMinimumSize(), in.Offset+in.Length)()
 		}
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
-			err = f.volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
+			err = volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
 			f.synchronizeFile(file) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
 		case mode != 0:
 			return errnoError(syscall.EOPNOTSUPP)
 		case mayExtend:
-			err = f.volume.Extend(ctx, file.id, offset+length)
+			err = volume.Extend(ctx, file.id, offset+length)
 		}
 		if err == nil && mayExtend {
 			end = in.Offset + in.Length

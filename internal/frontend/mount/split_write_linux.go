@@ -119,7 +119,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			data = whole
 		}
 	}
-	if err := f.applyChange(ctx, f.nodes.get(in.NodeId), opened, newChange(data, in.Offset, isAppend), in.Flags); err != nil {
+	if err := f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, newChange(data, in.Offset, isAppend), in.Flags); err != nil {
 		return err
 	}
 	if size < uint64(in.Size) {
@@ -132,7 +132,7 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
 func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) error {
 	if !remainder.isCommitted {
-		if err := f.applyChange(ctx, f.nodes.get(in.NodeId), opened, newChange(data, in.Offset, remainder.call.isAppend), in.Flags); err != nil {
+		if err := f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, newChange(data, in.Offset, remainder.call.isAppend), in.Flags); err != nil {
 			return err
 		}
 	}

@@ -10,21 +10,21 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// withNameCheck returns the context for a mutation of the file that was found under key.
-func (f *fileSystem) withNameCheck(ctx context.Context, key entryKey) context.Context {
-	return content.WithNameCheck(ctx, func(ctx context.Context) (format.FileID, error) {
+// newNameResolver returns the name check for a file that was found under key.
+func (f *fileSystem) newNameResolver(key entryKey) content.NameResolver {
+	return func(ctx context.Context) (format.FileID, error) {
 		info, err := f.volume.Volume.Lookup(ctx, key.parent, key.name)
 		return info.ID, err
-	})
+	}
 }
 
-// withLastLookupCheck is withNameCheck for the name by which a thread has last found file. A path through /proc/PID/fd
+// takeLastLookupResolver is newNameResolver for the name by which a thread has last found file. A path through /proc/PID/fd
 // has no LOOKUP, so that name can be from an earlier call. It is used once, which lets the kernel's retry succeed.
-func (f *fileSystem) withLastLookupCheck(ctx context.Context, threadID uint32, file *node) context.Context {
+func (f *fileSystem) takeLastLookupResolver(threadID uint32, file *node) content.NameResolver {
 	lookup, _ := f.fileLookups.Peek(threadID)
 	if lookup.file != file.id {
-		return ctx
+		return nil
 	}
 	f.fileLookups.Remove(threadID)
-	return f.withNameCheck(ctx, lookup.key)
+	return f.newNameResolver(lookup.key)
 }

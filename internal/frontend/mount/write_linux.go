@@ -40,7 +40,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
 		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			if err := f.clearSetID(ctx, file); err != nil {
+			if err := f.clearSetID(ctx, file, in.Pid); err != nil {
 				return err
 			}
 		}
@@ -77,11 +77,11 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 
 // applyChange applies a write or append, which write-back may buffer. flags are those of its WRITE request. A file with
 // cached pages is not buffered, because its page faults would hold their page locks during the commit.
-func (f *fileSystem) applyChange(ctx context.Context, file *node, opened *openHandle, change content.Change, flags uint32) error {
+func (f *fileSystem) applyChange(ctx context.Context, file *node, threadID uint32, opened *openHandle, change content.Change, flags uint32) error {
 	if f.options.WriteBack && !opened.isSynchronous && flags&syscall.O_DSYNC == 0 && !file.kernel.hasCachedPages.Load() {
-		return opened.file.Buffer(ctx, change)
+		return opened.file.Buffer(ctx, newLockScope(file, threadID), change)
 	}
-	return opened.file.Apply(ctx, change)
+	return opened.file.Apply(ctx, newLockScope(file, threadID), change)
 }
 
 func newChange(data []byte, offset uint64, isAppend bool) content.Change {

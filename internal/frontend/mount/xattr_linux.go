@@ -84,7 +84,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		if err := f.recheckPermission(n, in.Caller, unix.W_OK); err != nil {
 			return err
 		}
-		return f.volume.SetExtendedAttribute(ctx, n.id, name, value, flags)
+		return f.requireLocks(n, in.Pid).SetExtendedAttribute(ctx, n.id, name, value, flags)
 	})
 }
 
@@ -100,7 +100,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 		if err := f.recheckPermission(n, header.Caller, unix.W_OK); err != nil {
 			return err
 		}
-		return f.volume.RemoveExtendedAttribute(ctx, n.id, name)
+		return f.requireLocks(n, header.Pid).RemoveExtendedAttribute(ctx, n.id, name)
 	})
 }
 
