@@ -42,12 +42,10 @@ func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
 		return extracted
 	}
 	zeroedTails := extractViolations(chaos.ZeroedPageTailCheck + ": mount-untraceable-")
-	var zeroedNextPages []string
-	if os.Geteuid() != 0 { // No mount of root has shown them.
-		zeroedNextPages = extractViolations(chaos.ZeroedNextPageCheck + ": mount-untraceable-")
+	if os.Geteuid() != 0 { // ext4 zeroes that page too. No mount of root has shown it.
+		extractViolations(chaos.ZeroedNextPageCheck + ": mount-untraceable-")
 	}
 	require.Empty(t, violations)
-	knownbug.ExpectIntermittentFailure(t, "strict3-page", func(t require.TestingT) { require.Empty(t, zeroedNextPages) })
 	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.Empty(t, zeroedTails) })
 }
 

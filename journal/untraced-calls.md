@@ -1,0 +1,57 @@
+# Untraced calls work until another client changes the file
+
+## Problem
+
+FUSE splits a large call into requests, marks none of them, and sends `RWF_APPEND` as a plain write at the kernel's size. The mount reads the missing facts from
+`/proc`, which fails for `io_uring` and a few other callers. For those it guessed: digests of earlier replies, a scan of submission queues, an inotify watch, `EINTR` with
+a displaced size, and a lease for the retry. Each guess left cases over and added refusals of correct calls. Together they had 17 rows in the known issues.
+
+The guards were also wrong on the kernels that users run. They were switched by a probe that opened its file without `O_DIRECT`, and Linux 6.1 and 6.12 have the defect
+only with it. The first run of the existing `TestShortRingCalls` on 6.1 failed twice: a read returned 11 bytes of a file of 10, and a write stored its rest at its first offset.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Add `O_DIRECT` to the probe and keep the guards | It leaves every row, and brings ring1, late1 and page4 to all stable kernels. Not built. |
+| Refuse every untraced call | MariaDB uses `io_uring` by default. Not built. |
+| Serve them until another client changes the file | Chosen. With one client the kernel's size is right, so a request can be applied at its own offset, whatever its call meant. |
+| The same, and keep `--allow-untraced` | Every program would be untraced, so a shell would get `ESTALE` on any shared log. The flag is removed, and the error prints a `sudo` command instead. |
+
+## Design
+
+A handle keeps the generation of the last entry or attributes that the kernel got before the open. An untraced write is a `CommitIfPrivate` since that generation, and is
+never buffered. A read is traced only if `HasForeignChange` is true, and gets `ESTALE` if that fails. A read of 0 bytes is never refused: a refusal would give the same short count.
+The probe now measures with and without `O_DIRECT`. Where the offset is not advanced, a short count ends the untraced calls of the handle, because the next request may be its continuation.
+
+A request is traced only if the call's descriptor has the file's inode number and its range matches. For an append only the size can be compared, and for a copy only the first offset.
+So an `io_uring` write that starts while its thread returns from an append to the same file, with a fitting size, is still taken for that append. That was not provoked.
+
+## Wrong guesses
+
+- A handle first took the probe's result at its open. A file that was opened in the first moments of a mount then counted as being on a defective kernel. Requests now wait for the probe.
+- `kernel_shrink_linux.go` was expected to go too. It also guards zeros of a single client's mapping, and stays.
+
+## Rows
+
+Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond a fix. The runs on ext4 used a small C program, on Linux 7.3 unless stated.
+
+| ID | Kind | Evidence | Test |
+| --- | --- | --- | --- |
+| known11 | 1 | The flag is gone. The write gets `ESTALE` and changes nothing. | `TestUntracedCallsWorkUntilForeignChange` |
+| known12 | 1 | `RWF_NOAPPEND` gets `ESTALE`. A large append returns the count of a contiguous prefix, and its rest gets `ESTALE`. | The same: `NoAppendFlagAtStaleSize`, `*AppendDuringAppend` |
+| known3 | 1 across clients, otherwise 2 | On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*ReadDuringOverwrite` |
+| retry1 | 1 across clients, otherwise 2 | On ext4, 104 of 30,000 reads past the end mixed two versions. | `TestShortRingReadsHaveOneGeneration` |
+| ring1 | 1 | The continuation gets `ESTALE`, so the count is right. | `TestShortRingCalls` under `.ci/test-kernel`, `TestRequestIsTracedOnlyIfDescriptorAndRangeMatch` |
+| ring2 | 2 with `O_DIRECT`, otherwise 1 | On ext4, two writes at offset -1 with `O_DIRECT` both went to offset 0. A kernel that loses the offset without it was not available, so that refusal has only a unit test. | `TestSuspectOffsetsRefuseUntracedRequests` |
+| batch6, maint5 | 1 | A caller outside the PID namespace gets `EPERM` for a truncate, also through a passed descriptor. | `TestAnonymousCallerCutsNothingThroughPassedDescriptor`, `TestAnonymousCallers` |
+| known23 | 1 | The check gets `ESTALE`. So does an untraced `fstat` on such a mount. | `TestUntracedAccessUsesNoOldModeOnCoveredMount` |
+| known39-rename | 3 | The kernel returns `EEXIST` after two `LOOKUP`s with the thread ID 0, and sends no `RENAME`. Each reply is true, and equal to that for a `stat`. Only refusing all lookups of such callers would avoid it. The target does exist. | `TestAnonymousCallers/EqualRenames` |
+| strict3-page | 2 | On ext4, a truncate to 100 bytes zeroed the second page of data that was already spliced into a pipe. | `TestRacingClientProcessesAreLinearizableUnderFaults` checks all other bytes. |
+| late1, page4, round1, file1 | Gone with their guards | doc4 describes the refusals that remain. | `TestRingOffsets` |
+| pass1 | Open | It concerns lookups, which this rule does not cover. | `TestUntracedLookupOfRenamedTarget` |
+
+## Real programs
+
+fio 3.33 passed `randrw` with `--verify=crc32c` for `io_uring` and `libaio`, with and without `O_DIRECT`, at 4 KiB and 4 MiB. MariaDB 10.11 with its defaults (`io_uring`, `O_DIRECT`) installed,
+loaded 50,000 rows, and passed `CHECK TABLE` before and after `SIGKILL`. Both ran on Linux 7.3.
