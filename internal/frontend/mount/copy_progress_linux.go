@@ -5,6 +5,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // A program copies a file by calling copy_file_range until it returns 0. A call takes as long as an append, so a
@@ -52,12 +54,12 @@ func isOutpaced(source *node, in *fuse.CopyFileRangeIn) bool {
 	if in.Len > copyChunkSize || source.kernel.getMinimumSize() <= in.OffIn+in.Len {
 		return false
 	}
-	call, ok := readSystemCall(in.Pid)
-	return ok && call.number == unix.SYS_COPY_FILE_RANGE && call.arguments[4] > in.Len
+	call, ok := caller.ReadSystemCall(in.Pid)
+	return ok && call.Number == unix.SYS_COPY_FILE_RANGE && call.Arguments[4] > in.Len
 }
 
 // isCopyToEnd reports whether a traced caller asks for more than the source holds.
 func isCopyToEnd(ctx context.Context, source *node, in *fuse.CopyFileRangeIn) bool {
-	call, ok := waitForSystemCall(ctx, in.Pid)
-	return ok && call.number == unix.SYS_COPY_FILE_RANGE && call.arguments[4] > max(in.Len, max(source.kernel.getMinimumSize(), in.OffIn)-in.OffIn)
+	call, ok := caller.WaitForSystemCall(ctx, in.Pid)
+	return ok && call.Number == unix.SYS_COPY_FILE_RANGE && call.Arguments[4] > max(in.Len, max(source.kernel.getMinimumSize(), in.OffIn)-in.OffIn)
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 var errDroppedPermissions = fmt.Errorf("the kernel dropped the permissions of the inode %d times", maxProbeAttempts)
@@ -45,12 +47,12 @@ func (f *fileSystem) applyPermissions(ctx context.Context, n *node, threadID uin
 
 // mayBeCheckingPermission reports whether a thread may be in a call whose check no later request lets the mount repeat.
 func mayBeCheckingPermission(ctx context.Context, threadID uint32) bool {
-	call, ok := waitForSystemCall(ctx, threadID)
-	switch call.number {
+	call, ok := caller.WaitForSystemCall(ctx, threadID)
+	switch call.Number {
 	case unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR:
 		return true
 	}
-	return !ok || isArchitectureAccess(call.number)
+	return !ok || caller.IsArchitectureAccess(call.Number)
 }
 
 // applyFilePermissions leaves the kernel's size as it is.

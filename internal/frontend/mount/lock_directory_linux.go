@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 const (
@@ -67,7 +68,7 @@ func (d *directoryWatches) listWatched() []*watchedDirectory {
 }
 
 func (d *directoryWatches) addWatch(directory *node, handle uint64, openerID uint32) {
-	processID := uint32(readStatusField(openerID, "Tgid", 10))
+	processID := uint32(caller.ReadStatusField(openerID, "Tgid", 10))
 	if processID == 0 {
 		return
 	}

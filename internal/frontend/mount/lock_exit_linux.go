@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -22,7 +23,7 @@ func (f *fileSystem) releaseUnlessKilled(key lockOwnerKey, threadID uint32, rele
 		defer close(released)
 		release()
 	}()
-	for isKilled := false; !isKilled; isKilled = isProcessKilled(threadID) || isBeingKilled(threadID) {
+	for isKilled := false; !isKilled; isKilled = caller.IsProcessKilled(threadID) || caller.IsBeingKilled(threadID) {
 		select {
 		case <-released:
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -279,7 +280,7 @@ func (f *fileSystem) releaseHandleLocks(in *fuse.ReleaseIn) {
 // inherited it from there, as when a shell runs `flock 9`. Otherwise it returns the caller's process.
 func (f *fileSystem) findFlockHolder(in *fuse.LkIn) uint32 {
 	if openerID := f.handles.get(in.Fh).openerID; openerID != in.Pid {
-		if processID := uint32(readStatusField(openerID, "Tgid", 10)); isDescendant(in.Pid, processID) {
+		if processID := uint32(caller.ReadStatusField(openerID, "Tgid", 10)); isDescendant(in.Pid, processID) {
 			return processID
 		}
 	}
@@ -288,7 +289,7 @@ func (f *fileSystem) findFlockHolder(in *fuse.LkIn) uint32 {
 
 // isDescendant reports whether a thread belongs to the process ancestorID or to a descendant of it.
 func isDescendant(threadID, ancestorID uint32) bool {
-	for id := readStatusField(threadID, "Tgid", 10); id != 0; id = readStatusField(uint32(id), "PPid", 10) {
+	for id := caller.ReadStatusField(threadID, "Tgid", 10); id != 0; id = caller.ReadStatusField(uint32(id), "PPid", 10) {
 		if id == uint64(ancestorID) {
 			return true
 		}

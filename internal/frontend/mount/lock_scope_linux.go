@@ -5,13 +5,12 @@ package mount
 // that may be one is fenced too (journal/bugs/mnt3-lost-lock-misses-orphans.md).
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -24,7 +23,7 @@ func (f *fileSystem) requireLocks(target *node, threadID uint32) *client.Volume 
 // can be acting. Only lost locks are ever tested.
 func newLockScope(target *node, threadID uint32) lock.Scope {
 	return func(file format.FileID, held lock.Lock) bool {
-		return file == target.id || !isUnrelated(listAncestry(uint32(readStatusField(threadID, "Tgid", 10))), listHolderAncestry(held))
+		return file == target.id || !isUnrelated(listAncestry(uint32(caller.ReadStatusField(threadID, "Tgid", 10))), listHolderAncestry(held))
 	}
 }
 
@@ -35,16 +34,10 @@ type processIdentity struct {
 	startTime uint64
 }
 
-// readStatFields returns the fields of a thread's stat file in /proc from the third on. The name before them can have any bytes.
-func readStatFields(id uint32) [][]byte {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
-	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-}
-
 // readProcess returns zeros for a process that is not visible.
 func readProcess(id uint32) (process processIdentity, parentID uint32) {
 	const parentIndex, startTimeIndex = 1, 19
-	fields := readStatFields(id)
+	fields := caller.ReadStatFields(id)
 	if len(fields) <= startTimeIndex {
 		return processIdentity{}, 0
 	}

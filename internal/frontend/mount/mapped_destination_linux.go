@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -31,7 +32,7 @@ func (c *pageCache) storeIntoMappings(ctx context.Context, opened *openHandle, i
 		return nil
 	}
 	call, isTraced := traceRead(ctx, opened, in)
-	if !isTraced || call.offset > in.Offset {
+	if !isTraced || call.Offset > in.Offset {
 		return nil
 	}
 	maps, isKnown := readMaps(in.Pid)
@@ -39,8 +40,8 @@ func (c *pageCache) storeIntoMappings(ctx context.Context, opened *openHandle, i
 		return errEndOfCall
 	}
 	regions := c.listSharedRegions(maps, files)
-	buffers, _ := call.readBuffers(in.Pid)
-	skippedSize := int(in.Offset - call.offset)
+	buffers, _ := call.ReadBuffers(in.Pid)
+	skippedSize := int(in.Offset - call.Offset)
 	for _, buffer := range buffers {
 		skipped := min(skippedSize, buffer.Len)
 		address, part := buffer.Base+uintptr(skipped), data[:min(buffer.Len-skipped, len(data))]
@@ -91,7 +92,7 @@ func storeMemory(threadID uint32, address uintptr, data []byte) error {
 	for part := range slices.Chunk(data, len(loaded)) {
 		local, remote := unix.Iovec{Base: &part[0]}, []unix.RemoteIovec{{Base: address, Len: len(part)}}
 		local.SetLen(len(part))
-		for attempt := 0; attempt == 0 || !readMemory(threadID, remote, loaded[:len(part)]) || !bytes.HasPrefix(loaded, part); attempt++ {
+		for attempt := 0; attempt == 0 || !caller.ReadMemory(threadID, remote, loaded[:len(part)]) || !bytes.HasPrefix(loaded, part); attempt++ {
 			if attempt == maxStoreAttempts {
 				return fmt.Errorf("the mapped destination of a read lost its data %d times", attempt)
 			}

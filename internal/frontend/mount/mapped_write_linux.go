@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -74,7 +75,7 @@ func (b *dirtyBlock) getNextBaseline() *blockContents {
 func (c *pageCache) writeMappedPages(file *node, opened *openHandle, offset uint64, data []byte) fuse.Status {
 	w := &writeback{
 		file: file, firstBlock: offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}),
-		shrinks: slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return hasExited(r.threadID) }),
+		shrinks: slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return caller.HasExited(r.threadID) }),
 		pages:   c.mappings.findPages(file.id), // The release of the mapping's handle waits for w.
 	}
 	c.stores.startCommit(w, func(ctx context.Context) error {

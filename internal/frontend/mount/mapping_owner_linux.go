@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -108,7 +109,7 @@ func (o *ownership) acquireFence(ctx context.Context, handleID uint64, opened *o
 	if o.fences == nil || o.fences[handleID] {
 		return nil
 	}
-	holder, _ := readProcess(uint32(readStatusField(opened.openerID, "Tgid", 10)))
+	holder, _ := readProcess(uint32(caller.ReadStatusField(opened.openerID, "Tgid", 10)))
 	fence := lock.Lock{Mode: lock.Shared, ExcludesOtherClients: true, Owner: handleID, ProcessID: holder.id, ProcessStartTime: holder.startTime}
 	err := waitAndSetLock(ctx, ctx, o.fenceLocks, o.fenceID, fence)
 	o.fences[handleID] = err == nil

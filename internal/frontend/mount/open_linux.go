@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -173,7 +174,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
 		opened := f.handles.get(in.Fh)
 		err := opened.file.Flush(ctx)
-		if err != nil && isProcessKilled(in.Pid) {
+		if err != nil && caller.IsProcessKilled(in.Pid) {
 			opened.file.RecordLossOfKilledWriter()
 		} else if err != nil && !mayDropFlushResult(in.Pid) {
 			opened.file.RecordFlushError()
@@ -193,7 +194,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	if f.handles.get(in.Fh).isReadWrite {
 		f.cache.mappings.removeHandle(opened)
 	}
-	f.releaseAbandonedReads(f.handles.get(in.Fh))
+	f.splitCalls.releaseAbandonedReads(f.handles.get(in.Fh))
 	f.releaseHandleLocks(in)
 	f.handles.release(in.Fh)
 }

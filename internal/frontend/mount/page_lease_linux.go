@@ -6,11 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/readlease"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // The kernel uses a cached page without a request. So it has pages of a file only while the mount pins a read lease on
@@ -263,8 +262,8 @@ func (c *pageCache) prepareTruncate(file *node, threadID uint32) {
 	if !file.kernel.hasCachedPages.Load() {
 		return
 	}
-	call, isTraced := waitForDataCall(c.lifetime, threadID)
-	if isTraced && call.isWrite() {
+	call, isTraced := caller.WaitForDataCall(c.lifetime, threadID)
+	if isTraced && call.IsWrite() {
 		return
 	}
 	file.pages.waitForPendingReads(stalledEvictionDelay) // Otherwise repeated truncates would starve them.
@@ -274,7 +273,7 @@ func (c *pageCache) prepareTruncate(file *node, threadID uint32) {
 		c.dropUnlockedPages(file, stalledEvictionDelay)
 		timer.Stop()
 	}
-	if !call.isTruncate() {
+	if !call.IsTruncate() {
 		release()
 		return
 	}
@@ -284,17 +283,13 @@ func (c *pageCache) prepareTruncate(file *node, threadID uint32) {
 	}
 }
 
-func (c systemCall) isTruncate() bool {
-	return c.number == unix.SYS_FTRUNCATE || c.number == unix.SYS_TRUNCATE
-}
-
 // isTruncatingCachedFile reports whether file can have cached pages, and the caller of its current request is known to truncate it.
 func (c *pageCache) isTruncatingCachedFile(file *node, threadID uint32) bool {
 	if !file.kernel.hasCachedPages.Load() {
 		return false
 	}
-	call, _ := waitForDataCall(c.lifetime, threadID)
-	return call.isTruncate()
+	call, _ := caller.WaitForDataCall(c.lifetime, threadID)
+	return call.IsTruncate()
 }
 
 // holdReadsDuringTruncate takes over the hold of prepareTruncate.

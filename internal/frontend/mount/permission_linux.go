@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -49,12 +50,12 @@ func (n *node) recordPermissions(reported permissions, changeIndex, attributeVer
 }
 
 // recheckPermission fails with EACCES if the kernel has granted required by outdated permissions.
-func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.FileMode) error {
+func (f *fileSystem) recheckPermission(n *node, user fuse.Caller, required fs.FileMode) error {
 	newest := n.newestPermissions.Load()
 	if newest.changeCount == 0 || !needsPermissionChecks(f.options) {
 		return nil
 	}
-	err := checkPermission(namespace.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, caller, required)
+	err := checkPermission(namespace.Info{Mode: decodeMode(newest.mode), UID: newest.uid, GID: newest.gid}, user, required)
 	if errors.Is(err, errnoError(syscall.ESTALE)) {
 		return nil
 	}
@@ -62,8 +63,8 @@ func (f *fileSystem) recheckPermission(n *node, caller fuse.Caller, required fs.
 }
 
 // hasCapability reports whether caller is root or has an effective capability.
-func hasCapability(caller fuse.Caller, capability int) bool {
-	return caller.Uid == 0 || readStatusField(caller.Pid, "CapEff", 16)&(1<<capability) != 0
+func hasCapability(user fuse.Caller, capability int) bool {
+	return user.Uid == 0 || caller.ReadStatusField(user.Pid, "CapEff", 16)&(1<<capability) != 0
 }
 
 // recheckAttributeChange fails if the kernel has allowed a chmod, chown or utimes by outdated permissions.
@@ -88,16 +89,16 @@ func (f *fileSystem) recheckAttributeChange(n *node, in *fuse.SetAttrIn, change 
 }
 
 // recheckStickyBit fails with EPERM if the sticky bit of parent forbids caller to remove or replace name.
-func (f *fileSystem) recheckStickyBit(ctx context.Context, parent *node, name string, caller fuse.Caller) error {
+func (f *fileSystem) recheckStickyBit(ctx context.Context, parent *node, name string, user fuse.Caller) error {
 	directory := parent.newestPermissions.Load()
-	if directory.mode&syscall.S_ISVTX == 0 || caller.Uid == directory.uid || hasCapability(caller, unix.CAP_FOWNER) {
+	if directory.mode&syscall.S_ISVTX == 0 || user.Uid == directory.uid || hasCapability(user, unix.CAP_FOWNER) {
 		return nil
 	}
 	info, err := f.volume.Lookup(ctx, parent.id, name)
 	if errors.Is(err, errcode.NotFound) {
 		return nil
 	}
-	if err == nil && f.options.Owner.applyTo(info).UID != caller.Uid {
+	if err == nil && f.options.Owner.applyTo(info).UID != user.Uid {
 		return errnoError(syscall.EPERM)
 	}
 	return err
@@ -120,17 +121,17 @@ func getOpenAccess(flags uint32) (required fs.FileMode) {
 
 // checkPermission repeats the kernel's check for the access bits in required. The result is ESTALE if that
 // depends on a capability of the caller, or on groups that the mount cannot see.
-func checkPermission(info namespace.Info, caller fuse.Caller, required fs.FileMode) error {
+func checkPermission(info namespace.Info, user fuse.Caller, required fs.FileMode) error {
 	isOwnerPermitted, isGroupPermitted, isPermitted := info.Mode>>6&required == required, info.Mode>>3&required == required, info.Mode&required == required
 	switch {
-	case caller.Uid == 0:
+	case user.Uid == 0:
 		isPermitted = true
-	case caller.Uid == info.UID:
+	case user.Uid == info.UID:
 		isPermitted = isOwnerPermitted
-	case caller.Gid == info.GID:
+	case user.Gid == info.GID:
 		isPermitted = isGroupPermitted
 	case isGroupPermitted != isPermitted:
-		groups, isVisible := readStatusLine(caller.Pid, "Groups")
+		groups, isVisible := caller.ReadStatusLine(user.Pid, "Groups")
 		if !isVisible {
 			return errnoError(syscall.ESTALE)
 		}
@@ -141,7 +142,7 @@ func checkPermission(info namespace.Info, caller fuse.Caller, required fs.FileMo
 	switch {
 	case isPermitted:
 		return nil
-	case readStatusField(caller.Pid, "CapEff", 16)&(1<<unix.CAP_DAC_OVERRIDE|1<<unix.CAP_DAC_READ_SEARCH) != 0:
+	case caller.ReadStatusField(user.Pid, "CapEff", 16)&(1<<unix.CAP_DAC_OVERRIDE|1<<unix.CAP_DAC_READ_SEARCH) != 0:
 		return errnoError(syscall.ESTALE)
 	}
 	return errnoError(syscall.EACCES)

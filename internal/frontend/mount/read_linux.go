@@ -5,17 +5,18 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-func describeRead(opened *openHandle, in *fuse.ReadIn) dataRequest {
-	return dataRequest{inodeNumber: opened.inodeNumber, offset: in.Offset, threadID: in.Pid, size: in.Size, openFlags: in.Flags}
+func describeRead(opened *openHandle, in *fuse.ReadIn) caller.DataRequest {
+	return caller.DataRequest{InodeNumber: opened.inodeNumber, Offset: in.Offset, ThreadID: in.Pid, Size: in.Size, OpenFlags: in.Flags}
 }
 
 // traceRead returns the call of a direct READ, if that reads into buffers.
-func traceRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn) (call dataCall, ok bool) {
-	call, ok = describeRead(opened, in).traceCall(ctx)
-	return call, ok && call.size > 0
+func traceRead(ctx context.Context, opened *openHandle, in *fuse.ReadIn) (call caller.DataCall, ok bool) {
+	call, ok = describeRead(opened, in).TraceCall(ctx)
+	return call, ok && call.Size > 0
 }
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
@@ -27,7 +28,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 	}
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
 		var byteCount int
-		mayBeLaterPart := f.findPreviousRead(in) != nil
+		mayBeLaterPart := f.splitCalls.findPreviousRead(in) != nil
 		if read != nil {
 			byteCount, err = f.readPages(ctx, file, read, in, buffer[:in.Size])
 		} else if byteCount, err = f.readDirect(ctx, in, buffer[:in.Size]); err == nil {
@@ -55,10 +56,10 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 	if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 		return 0, err
 	}
-	opened, previous := f.handles.get(in.Fh), f.findPreviousRead(in)
-	f.readParts.Remove(in.Pid)
-	if joined := f.takeJoinedRead(ctx, opened, in); joined != nil {
-		return f.serveJoinedRead(opened, in, joined, buffer), nil
+	opened, previous := f.handles.get(in.Fh), f.splitCalls.findPreviousRead(in)
+	f.splitCalls.readParts.Remove(in.Pid)
+	if joined := f.splitCalls.takeJoinedRead(ctx, opened, in); joined != nil {
+		return f.splitCalls.serveJoinedRead(opened, in, joined, buffer), nil
 	}
 	if in.Offset < format.BlockSize {
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
@@ -77,12 +78,12 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 	}
 	end, generation := in.Offset+uint64(byteCount), info.GetPlaintextGeneration()
 	if previous != nil && (generation == 0 || generation != previous.generation) {
-		if call, isTraced := traceRead(ctx, opened, in); isTraced && call.offset < in.Offset {
-			return f.restartRead(ctx, opened, in, call, buffer)
+		if call, isTraced := traceRead(ctx, opened, in); isTraced && call.Offset < in.Offset {
+			return f.splitCalls.restartRead(ctx, opened, in, call, buffer)
 		}
 	}
-	if byteCount == len(buffer) && len(buffer) >= minSplitSize {
-		f.readParts.Add(in.Pid, &readPart{in.Fh, end, generation})
+	if byteCount == len(buffer) && len(buffer) >= caller.MinSplitSize {
+		f.splitCalls.readParts.Add(in.Pid, &readPart{in.Fh, end, generation})
 	}
 	return byteCount, nil
 }

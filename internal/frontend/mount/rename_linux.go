@@ -8,13 +8,13 @@ package mount
 import (
 	"cmp"
 	"context"
-	"path"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -92,10 +92,10 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	if !hasMoved {
 		return false, nil
 	}
-	call, isTraced := readPathCall(threadID)
+	call, isTraced := caller.ReadPathCall(threadID)
 	// The kernel repeats any other call too, and its retry needs no alias. No call with the number 0 has a path.
-	isUnknown := call.number == 0 || call.number == unix.SYS_IO_URING_ENTER
-	if isUnknown || isTraced && call.isExclusiveRename(pair.previous.key.name, key.name) {
+	isUnknown := call.Number == 0 || call.Number == unix.SYS_IO_URING_ENTER
+	if isUnknown || isTraced && call.IsExclusiveRename(pair.previous.key.name, key.name) {
 		if !isRepeated && f.nodes.mayRevalidate(key) { // A revalidation hides an error, and is followed by another LOOKUP.
 			return true, nil
 		}
@@ -103,12 +103,7 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 		f.moves.Add(threadID, moveAttempt{isRetried: true})
 		return false, errStaleName
 	}
-	return !isTraced || len(getPathArguments(call.number)) != 1, nil
-}
-
-// isExclusiveRename reports whether c has RENAME_NOREPLACE, and paths that end in oldName and newName.
-func (c pathCall) isExclusiveRename(oldName, newName string) bool {
-	return c.number == unix.SYS_RENAMEAT2 && c.arguments[4]&unix.RENAME_NOREPLACE != 0 && path.Base(c.paths[0]) == oldName && path.Base(c.paths[1]) == newName
+	return !isTraced || len(caller.GetPathArguments(call.Number)) != 1, nil
 }
 
 // mayHaveLostName reports whether an inode may no longer have another name, which it had at changeIndex.

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -65,7 +62,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 	// The timer saves a fast request the cost of a goroutine.
 	callerID, isFlush := header.Pid, header.Opcode == opcodeFlush
 	watchdog := time.AfterFunc(killPollInterval, func() {
-		if !isFlush || !isProcessKilled(callerID) { // The kernel interrupts no request of an exiting process.
+		if !isFlush || !caller.IsProcessKilled(callerID) { // The kernel interrupts no request of an exiting process.
 			waitUntilKilled(ctx, interrupt, callerID)
 		}
 		cancel()
@@ -127,56 +124,10 @@ func waitUntilKilled(ctx context.Context, interrupt <-chan struct{}, threadID ui
 	case <-interrupt:
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil && !isBeingKilled(threadID) {
+	for ctx.Err() == nil && !caller.IsBeingKilled(threadID) {
 		select {
 		case <-time.After(killPollInterval):
 		case <-ctx.Done():
 		}
 	}
-}
-
-// isBeingKilled reports whether SIGKILL is pending, which the kernel also sets for any other signal
-// that terminates the process without a core dump.
-func isBeingKilled(threadID uint32) bool {
-	return readStatusField(threadID, "SigPnd", 16)&(1<<(syscall.SIGKILL-1)) != 0
-}
-
-// isProcessKilled reports whether a thread's process has been sent a signal that terminates it. Unlike the thread's
-// SIGKILL, that signal stays pending while the process exits.
-func isProcessKilled(threadID uint32) bool {
-	signals := readStatusField(threadID, "ShdPnd", 16)
-	for _, name := range []string{"SigBlk", "SigIgn", "SigCgt"} {
-		signals &^= readStatusField(threadID, name, 16)
-	}
-	for _, harmless := range []syscall.Signal{syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGURG, syscall.SIGWINCH} {
-		signals &^= 1 << (harmless - 1)
-	}
-	return signals != 0 || isExitingBySignal(threadID)
-}
-
-// isExitingBySignal also finds a signal that is no longer pending, such as that of abort(3). /proc shows the
-// exit status only to a process with the same user ID or CAP_SYS_PTRACE.
-func isExitingBySignal(threadID uint32) bool {
-	const flagsIndex, exitStatusIndex, exitingFlag = 6, 49, 0x4 // That flag is PF_EXITING.
-	fields := readStatFields(threadID)
-	if len(fields) <= exitStatusIndex {
-		return false
-	}
-	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 32)
-	status, _ := strconv.ParseUint(string(fields[exitStatusIndex]), 10, 32)
-	return flags&exitingFlag != 0 && syscall.WaitStatus(status).Signaled()
-}
-
-// readStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
-func readStatusField(threadID uint32, name string, base int) uint64 {
-	digits, _ := readStatusLine(threadID, name)
-	value, _ := strconv.ParseUint(digits, base, 64)
-	return value
-}
-
-func readStatusLine(threadID uint32, name string) (value string, isVisible bool) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, rest, isVisible := strings.Cut(string(status), "\n"+name+":\t")
-	value, _, _ = strings.Cut(rest, "\n")
-	return value, isVisible
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 const (
@@ -59,7 +61,7 @@ func (l *requestLoop) run(initRequest *fuse.InitIn) error {
 	if _, status := l.protocol.HandleRequest([][]byte{request}, [][]byte{make([]byte, maxHeaderSize)}); !status.Ok() {
 		return fmt.Errorf("repeat the INIT request: %v", status)
 	}
-	if hasForeignProc() {
+	if caller.HasForeignProc() {
 		l.logger.Warn("/proc belongs to an outer PID namespace, so every caller counts as outside the mount's; mount a new /proc, as unshare --mount-proc does")
 	}
 	l.workers.Go(l.runWorker)
@@ -92,8 +94,8 @@ func (l *requestLoop) runWorker() error {
 		if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
 			header.NodeId = secondRootID
 		}
-		if hasForeignProc() {
-			clearCallerID(request)
+		if caller.HasForeignProc() {
+			caller.ClearCallerID(request)
 		}
 		// ENOENT means that the kernel no longer waits for the reply.
 		if err := l.answerRequest(request, buffer[(size+7)&^7:]); err != nil && !errors.Is(err, unix.ENOENT) {

@@ -56,24 +56,19 @@ type fileSystem struct {
 	// entries is nil unless the kernel checks permissions.
 	entries *entryCache
 
-	lookups    *lookupTable
-	refusals   *refusalTable
-	moves      *moveTable
-	readParts  *lru.Cache[uint32, *readPart]
-	writeParts *lru.Cache[writerKey, writePart]
+	lookups  *lookupTable
+	refusals *refusalTable
+	moves    *moveTable
 
 	// fileLookups has the last regular file that each thread has looked up.
 	fileLookups *lru.Cache[uint32, lookupResult]
 
-	nodes       *nodeTable
-	handles     handleTable
-	copySlots   *semaphore.Weighted
-	cache       *pageCache
-	joinedBytes *semaphore.Weighted
-	// joinedReadBytes is apart from joinedBytes, because an abandoned read holds its share until its handle is released.
-	joinedReadBytes *semaphore.Weighted
-	capacity        capacityCache
-	activity        activityMonitor
+	nodes     *nodeTable
+	handles   handleTable
+	copySlots *semaphore.Weighted
+	cache     *pageCache
+	capacity  capacityCache
+	activity  activityMonitor
 	// transferSlots enforces maxRequestMemory.
 	transferSlots    *semaphore.Weighted
 	directoryWatches directoryWatches
@@ -82,6 +77,7 @@ type fileSystem struct {
 	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
 	exitReleases     sync.Map
 	ringOffsets      ringOffsets
+	splitCalls       *splitCalls
 	anonymousWarning sync.Once
 }
 
@@ -111,22 +107,19 @@ func Mount(ctx context.Context, volume *client.Volume, mountpoint string, option
 		return nil, err
 	}
 	f := &fileSystem{
-		RawFileSystem:   fuse.NewDefaultRawFileSystem(),
-		volume:          buffered.New(volume, options.WriteBack),
-		prefetcher:      prefetch.New(volume),
-		ringOffsets:     ringOffsets{measured: make(chan struct{})},
-		options:         options,
-		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		nodes:           newNodeTable(root, options.Owner),
-		copySlots:       semaphore.NewWeighted(maxConcurrentCopies),
-		joinedBytes:     semaphore.NewWeighted(maxJoinedSize),
-		joinedReadBytes: semaphore.NewWeighted(maxJoinedSize),
-		transferSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
-		lockWaitSlots:   semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		volume:        buffered.New(volume, options.WriteBack),
+		prefetcher:    prefetch.New(volume),
+		splitCalls:    newSplitCalls(),
+		ringOffsets:   ringOffsets{measured: make(chan struct{})},
+		options:       options,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		nodes:         newNodeTable(root, options.Owner),
+		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+		transferSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
+		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
 	}
 	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
-	f.readParts, _ = lru.New[uint32, *readPart](maxTrackedCallers)
-	f.writeParts, _ = lru.New[writerKey, writePart](maxTrackedCallers)
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
 	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // sendfile and splice pass on references to cached pages without a lock, so a change of the file's size can make
@@ -63,8 +65,8 @@ func mayBeForMapping(opened *openHandle, threadID uint32) bool {
 	if opened.isMapped.Load() {
 		return true
 	}
-	if call, ok := readSystemCall(threadID); ok {
-		switch call.number {
+	if call, ok := caller.ReadSystemCall(threadID); ok {
+		switch call.Number {
 		case unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 			return false
 		case unix.SYS_PTRACE, unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PREAD64, unix.SYS_PWRITE64:

@@ -8,6 +8,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // The kernel splits a write into requests of a limited number of memory pages, and marks none of them. At the
@@ -20,7 +23,7 @@ const maxJoinedSize = 256 << 20
 
 // callRemainder is the part of a call that the kernel has yet to send, at the kernel's offsets.
 type callRemainder struct {
-	call        dataCall
+	call        caller.DataCall
 	offset, end uint64
 	// limit is the offset, at most end, at which the mount ends the call.
 	limit       uint64
@@ -44,10 +47,10 @@ func (s *splitWrites) takeRemainder(ctx context.Context, opened *openHandle, in 
 		return nil
 	}
 	// The kernel abandons a call at an unreadable address, or if it runs out of memory.
-	call, isTraced := describeWrite(opened, in).traceCall(ctx)
+	call, isTraced := describeWrite(opened, in).TraceCall(ctx)
 	// Another thread can have reused a completed control block of io_submit.
-	isVisible := call.systemCall != systemCall{} && (!remainder.call.isSubmitted || call.number != unix.SYS_IO_SUBMIT)
-	if isVisible && call.systemCall != remainder.call.systemCall || isTraced && !call.isAppend && call.offset == in.Offset {
+	isVisible := call.SystemCall != caller.SystemCall{} && (!remainder.call.IsSubmitted || call.Number != unix.SYS_IO_SUBMIT)
+	if isVisible && call.SystemCall != remainder.call.SystemCall || isTraced && !call.IsAppend && call.Offset == in.Offset {
 		return nil
 	}
 	return &remainder
@@ -77,62 +80,62 @@ type requestPosition struct {
 }
 
 // takePreviousPart returns the writePart that ends where a request starts, or nil.
-func (f *fileSystem) takePreviousPart(in *fuse.WriteIn) *writePart {
+func (c *splitCalls) takePreviousPart(in *fuse.WriteIn) *writePart {
 	key := writerKey{in.Fh, in.Pid}
-	part, ok := f.writeParts.Peek(key)
-	if !ok || !f.writeParts.Remove(key) || part.end != in.Offset {
+	part, ok := c.writeParts.Peek(key)
+	if !ok || !c.writeParts.Remove(key) || part.end != in.Offset {
 		return nil
 	}
 	return &part
 }
 
 // recordPart follows a request that was applied without a callRemainder.
-func (f *fileSystem) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
-	if in.Size >= minSplitSize {
-		f.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend})
+func (c *splitCalls) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
+	if in.Size >= caller.MinSplitSize {
+		c.writeParts.Add(writerKey{in.Fh, in.Pid}, writePart{in.Offset + uint64(in.Size), mayBeAppend})
 	}
 }
 
 // applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
-func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call dataCall, data []byte, previous *writePart) error {
-	isAppend, size := call.isAppend, call.size
+func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart, apply func(content.Change) error) error {
+	isAppend, size := call.IsAppend, call.Size
 	switch {
 	case size == uint64(len(data)):
 	case isAppend && previous != nil && previous.mayBeAppend:
 		// The arguments of an append have no offset, so this request can be any part. A later one ends the call.
 		return errnoError(syscall.EINTR)
-	case size > uint64(len(data)) && (isAppend || call.offset == in.Offset):
-		size = min(size, max(readFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
+	case size > uint64(len(data)) && (isAppend || call.Offset == in.Offset):
+		size = min(size, max(caller.ReadFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
 	default:
 		size = 0
 	}
 	joinedSize := min(size, maxJoinedSize)
 	if joinedSize > uint64(len(data)) {
-		if err := f.joinedBytes.Acquire(ctx, int64(joinedSize)); err != nil {
+		if err := c.joinedBytes.Acquire(ctx, int64(joinedSize)); err != nil {
 			return err
 		}
-		defer f.joinedBytes.Release(int64(joinedSize))
-		buffers, _ := call.readBuffers(in.Pid)
+		defer c.joinedBytes.Release(int64(joinedSize))
+		buffers, _ := call.ReadBuffers(in.Pid)
 		// Another thread can have changed the buffers since the kernel read them.
-		if whole := make([]byte, joinedSize); readMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
+		if whole := make([]byte, joinedSize); caller.ReadMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
 			data = whole
 		}
 	}
-	if err := f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, newChange(data, in.Offset, isAppend), in.Flags); err != nil {
+	if err := apply(newChange(data, in.Offset, isAppend)); err != nil {
 		return err
 	}
 	if size < uint64(in.Size) {
-		f.recordPart(in, isAppend)
+		c.recordPart(in, isAppend)
 	}
 	opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
 	return nil
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
-func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) error {
+func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply func(content.Change) error) error {
 	if !remainder.isCommitted {
-		if err := f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, newChange(data, in.Offset, remainder.call.isAppend), in.Flags); err != nil {
+		if err := apply(newChange(data, in.Offset, remainder.call.IsAppend)); err != nil {
 			return err
 		}
 	}

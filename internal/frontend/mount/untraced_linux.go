@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -24,13 +25,13 @@ const errUntraced = errnoError(syscall.ESTALE)
 // hasSuspectOffsets reports whether an untraced request of a thread may have a wrong offset. A kernel thread, such as that
 // of a loop device, does not use io_uring.
 func (h *openHandle) hasSuspectOffsets(ctx context.Context, threadID uint32, offsets *ringOffsets) bool {
-	return (h.mayRepeatOffset.Load() || !offsets.areAdvanced(ctx, 0)) && !isKernelThread(threadID)
+	return (h.mayRepeatOffset.Load() || !offsets.areAdvanced(ctx, 0)) && !caller.IsKernelThread(threadID)
 }
 
 // checkRead precedes a reply with data to a direct READ.
-func (h *openHandle) checkRead(ctx context.Context, request dataRequest, offsets *ringOffsets, hasForeignChange bool) error {
-	if hasForeignChange || h.hasSuspectOffsets(ctx, request.threadID, offsets) {
-		if _, isTraced := request.traceCall(ctx); !isTraced {
+func (h *openHandle) checkRead(ctx context.Context, request caller.DataRequest, offsets *ringOffsets, hasForeignChange bool) error {
+	if hasForeignChange || h.hasSuspectOffsets(ctx, request.ThreadID, offsets) {
+		if _, isTraced := request.TraceCall(ctx); !isTraced {
 			return errUntraced
 		}
 	}
@@ -38,9 +39,9 @@ func (h *openHandle) checkRead(ctx context.Context, request dataRequest, offsets
 }
 
 // recordShortCall precedes a reply after which the call of request has transferred only some of its bytes.
-func (h *openHandle) recordShortCall(ctx context.Context, request dataRequest, offsets *ringOffsets) {
-	if !offsets.areAdvanced(ctx, request.openFlags) && !h.mayRepeatOffset.Load() {
-		if _, isTraced := request.traceCall(ctx); !isTraced {
+func (h *openHandle) recordShortCall(ctx context.Context, request caller.DataRequest, offsets *ringOffsets) {
+	if !offsets.areAdvanced(ctx, request.OpenFlags) && !h.mayRepeatOffset.Load() {
+		if _, isTraced := request.TraceCall(ctx); !isTraced {
 			h.mayRepeatOffset.Store(true)
 		}
 	}

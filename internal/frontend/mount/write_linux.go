@@ -8,11 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
-func describeWrite(opened *openHandle, in *fuse.WriteIn) dataRequest {
+func describeWrite(opened *openHandle, in *fuse.WriteIn) caller.DataRequest {
 	// in.Flags follows fcntl(F_SETFL).
-	return dataRequest{inodeNumber: opened.inodeNumber, offset: in.Offset, threadID: in.Pid, size: in.Size, openFlags: in.Flags, isWrite: true}
+	return caller.DataRequest{InodeNumber: opened.inodeNumber, Offset: in.Offset, ThreadID: in.Pid, Size: in.Size, OpenFlags: in.Flags, IsWrite: true}
 }
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -25,9 +26,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if err := f.checkAnonymousCaller(&in.InHeader); err != nil {
 			return err
 		}
-		f.readParts.Remove(in.Pid) // The thread's last read has returned.
+		f.splitCalls.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
-		position.previous = f.takePreviousPart(in)
+		position.previous = f.splitCalls.takePreviousPart(in)
 		if position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in); position.remainder != nil {
 			data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
 		}
@@ -58,19 +59,22 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
-	if position.remainder != nil {
-		return f.applyLaterPart(ctx, opened, in, *position.remainder, data)
+	apply := func(change content.Change) error {
+		return f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, change, in.Flags)
 	}
-	call, isTraced := describeWrite(opened, in).traceCall(ctx)
+	if position.remainder != nil {
+		return f.splitCalls.applyLaterPart(opened, in, *position.remainder, data, apply)
+	}
+	call, isTraced := describeWrite(opened, in).TraceCall(ctx)
 	if isTraced {
-		return f.applyTracedWrite(ctx, opened, in, call, data, position.previous)
+		return f.splitCalls.applyTracedWrite(ctx, opened, in, call, data, position.previous, apply)
 	}
 	err := ctx.Err()
 	if err == nil {
 		err = f.applyUntracedWrite(ctx, opened, in, data, position.mayBeAtEnd)
 	}
 	if err == nil {
-		f.recordPart(in, position.mayBeAtEnd && call.number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.
+		f.splitCalls.recordPart(in, position.mayBeAtEnd && call.Number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.
 	}
 	return err
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // After a failed asynchronous write, the kernel truncates the file to its own size, which another client can have made stale.
@@ -28,7 +30,7 @@ func (f *fileSystem) recordCapabilityQuery(header *fuse.InHeader, bufferSize int
 		return true // RemoveXAttr calls prepareTruncate. Here the caller can still have to wait for the inode's lock.
 	}
 	f.cache.prepareTruncate(n, header.Pid)
-	if call, _ := readSystemCall(header.Pid); call.number == unix.SYS_FTRUNCATE || call.number == unix.SYS_FALLOCATE || call.number == unix.SYS_COPY_FILE_RANGE {
+	if call, _ := caller.ReadSystemCall(header.Pid); call.Number == unix.SYS_FTRUNCATE || call.Number == unix.SYS_FALLOCATE || call.Number == unix.SYS_COPY_FILE_RANGE {
 		return false // These need no mark, and the claim would cost them requests.
 	}
 	n.kernel.recordAnnouncement(header.Pid)
@@ -47,8 +49,8 @@ func (f *fileSystem) isWriteRollback(ctx context.Context, n *node, in *fuse.SetA
 	if handle, ok := in.GetFh(); !ok || !n.kernel.mayEqual(f.handles.get(handle).getOrigin(in.Pid), in.Size) {
 		return false, nil
 	}
-	call, _ := waitForDataCall(ctx, in.Pid)
-	if call.number == unix.SYS_FTRUNCATE || isAnnounced {
+	call, _ := caller.WaitForDataCall(ctx, in.Pid)
+	if call.Number == unix.SYS_FTRUNCATE || isAnnounced {
 		return false, nil
 	}
 	info, err := f.volume.Stat(ctx, n.id)

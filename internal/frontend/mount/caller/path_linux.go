@@ -1,20 +1,21 @@
-package mount
+package caller
 
 import (
 	"bytes"
 	"os"
+	"path"
 
 	"golang.org/x/sys/unix"
 )
 
-// pathCall is a system call that has one or two paths.
-type pathCall struct {
-	systemCall
+// PathCall is a system call that has one or two paths.
+type PathCall struct {
+	SystemCall
 	paths [2]string
 }
 
-// getPathArguments returns the indexes of the arguments of a system call that are paths to resolve.
-func getPathArguments(number uint64) []int {
+// GetPathArguments returns the indexes of the arguments of a system call that are paths to resolve.
+func GetPathArguments(number uint64) []int {
 	switch number {
 	case unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_TRUNCATE, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
 		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
@@ -30,15 +31,15 @@ func getPathArguments(number uint64) []int {
 	return getArchitecturePathArguments(number)
 }
 
-// readPathCall returns the call in which a thread is blocked, if it has a path and this process may trace
+// ReadPathCall returns the call in which a thread is blocked, if it has a path and this process may trace
 // the thread.
-func readPathCall(threadID uint32) (call pathCall, ok bool) {
-	if call.systemCall, ok = readSystemCall(threadID); !ok {
+func ReadPathCall(threadID uint32) (call PathCall, ok bool) {
+	if call.SystemCall, ok = ReadSystemCall(threadID); !ok {
 		return call, false
 	}
-	arguments := getPathArguments(call.number)
+	arguments := GetPathArguments(call.Number)
 	for index, argument := range arguments {
-		if call.paths[index], ok = readPath(threadID, uintptr(call.arguments[argument])); !ok {
+		if call.paths[index], ok = readPath(threadID, uintptr(call.Arguments[argument])); !ok {
 			return call, false
 		}
 	}
@@ -51,7 +52,7 @@ func readPath(threadID uint32, address uintptr) (path string, ok bool) {
 	for size := 0; size < len(buffer); {
 		start := address + uintptr(size)
 		part := buffer[size:min(len(buffer), size+os.Getpagesize()-int(start%uintptr(os.Getpagesize())))]
-		if !readMemory(threadID, []unix.RemoteIovec{{Base: start, Len: len(part)}}, part) {
+		if !ReadMemory(threadID, []unix.RemoteIovec{{Base: start, Len: len(part)}}, part) {
 			break
 		}
 		if end := bytes.IndexByte(part, 0); end >= 0 {
@@ -60,4 +61,9 @@ func readPath(threadID uint32, address uintptr) (path string, ok bool) {
 		size += len(part)
 	}
 	return "", false
+}
+
+// IsExclusiveRename reports whether c has RENAME_NOREPLACE, and paths that end in oldName and newName.
+func (c PathCall) IsExclusiveRename(oldName, newName string) bool {
+	return c.Number == unix.SYS_RENAMEAT2 && c.Arguments[4]&unix.RENAME_NOREPLACE != 0 && path.Base(c.paths[0]) == oldName && path.Base(c.paths[1]) == newName
 }

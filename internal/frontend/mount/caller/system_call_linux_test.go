@@ -1,4 +1,4 @@
-package mount
+package caller
 
 import (
 	"context"
@@ -24,7 +24,7 @@ func TestWaitForSystemCallOutlastsARunningThread(t *testing.T) {
 	defer cancel()
 	for ctx.Err() == nil { // A page fault can block the process.
 		start := time.Now()
-		if _, ok := waitForSystemCall(ctx, uint32(busy.Process.Pid)); !ok {
+		if _, ok := WaitForSystemCall(ctx, uint32(busy.Process.Pid)); !ok {
 			require.True(t, ctx.Err() != nil || time.Since(start) < callerPollTimeout, "the wait ended after %v, before its context", time.Since(start))
 		}
 	}

@@ -1,8 +1,7 @@
-package mount
+package caller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -20,28 +19,29 @@ const (
 	callerPollTimeout     = time.Second
 )
 
-type systemCall struct {
-	number    uint64
-	arguments [6]uint64
+// SystemCall is the call in which a thread is blocked.
+type SystemCall struct {
+	Number    uint64
+	Arguments [6]uint64
 	// isCompat is set if the call's iovecs have fields of 32 bits.
 	isCompat bool
-	// isSubmitted is set for an operation of io_submit, whose last argument has its RWF_ flags.
-	isSubmitted bool
+	// IsSubmitted is set for an operation of io_submit, whose last argument has its RWF_ flags.
+	IsSubmitted bool
 }
 
 // ringWorkerCall stands for the call of a worker of io_uring.
-var ringWorkerCall = systemCall{number: unix.SYS_IO_URING_ENTER}
+var ringWorkerCall = SystemCall{Number: unix.SYS_IO_URING_ENTER}
 
-// readSystemCall is waitForSystemCall for at most callerPollTimeout.
-func readSystemCall(threadID uint32) (call systemCall, ok bool) {
+// ReadSystemCall is WaitForSystemCall for at most callerPollTimeout.
+func ReadSystemCall(threadID uint32) (call SystemCall, ok bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), callerPollTimeout)
 	defer cancel()
-	return waitForSystemCall(ctx, threadID)
+	return WaitForSystemCall(ctx, threadID)
 }
 
-// waitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
+// WaitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
 // trace the thread. The thread must await the reply to the current request, or it may never block.
-func waitForSystemCall(ctx context.Context, threadID uint32) (call systemCall, ok bool) {
+func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, ok bool) {
 	descriptor, err := unix.Open("/proc/"+strconv.FormatUint(uint64(threadID), 10)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return call, false
@@ -61,33 +61,33 @@ func waitForSystemCall(ctx context.Context, threadID uint32) (call systemCall, o
 	return call, false
 }
 
-// waitForDataCall is waitForSystemCall for the caller of a direct READ or WRITE, or of a truncate. It returns the call
+// WaitForDataCall is WaitForSystemCall for the caller of a direct READ or WRITE, or of a truncate. It returns the call
 // of a 32-bit program in its native form. /proc does not say which table a number is from, so only such a request tells.
-func waitForDataCall(ctx context.Context, threadID uint32) (call systemCall, ok bool) {
-	call, ok = waitForSystemCall(ctx, threadID)
-	if number, isCompat := compatCalls[call.number]; isCompat {
-		call.number, call.isCompat = number, true
-		for index, argument := range call.arguments {
-			call.arguments[index] = uint64(uint32(argument))
+func WaitForDataCall(ctx context.Context, threadID uint32) (call SystemCall, ok bool) {
+	call, ok = WaitForSystemCall(ctx, threadID)
+	if number, isCompat := compatCalls[call.Number]; isCompat {
+		call.Number, call.isCompat = number, true
+		for index, argument := range call.Arguments {
+			call.Arguments[index] = uint64(uint32(argument))
 		}
-		call.arguments[3] |= call.arguments[4] << 32 // An offset takes two arguments.
+		call.Arguments[3] |= call.Arguments[4] << 32 // An offset takes two arguments.
 	}
 	return call, ok
 }
 
 // parseSystemCall parses a line of /proc/THREAD/syscall, as proc(5) describes it. A worker of io_uring
 // shows the registers of the thread that started it, with a program counter of 0.
-func parseSystemCall(line string) (call systemCall, ok bool) {
+func parseSystemCall(line string) (call SystemCall, ok bool) {
 	fields := strings.Fields(line)
-	if len(fields) <= len(call.arguments) {
+	if len(fields) <= len(call.Arguments) {
 		return call, false
 	}
 	if fields[len(fields)-1] == "0x0" {
 		return ringWorkerCall, true
 	}
-	call.number, _ = strconv.ParseUint(fields[0], 0, 64)
-	for index := range call.arguments {
-		call.arguments[index], _ = strconv.ParseUint(fields[1+index], 0, 64)
+	call.Number, _ = strconv.ParseUint(fields[0], 0, 64)
+	for index := range call.Arguments {
+		call.Arguments[index], _ = strconv.ParseUint(fields[1+index], 0, 64)
 	}
 	return call, true
 }
@@ -95,10 +95,10 @@ func parseSystemCall(line string) (call systemCall, ok bool) {
 // maxBufferCount is UIO_MAXIOV, the most buffers in a writev.
 const maxBufferCount = 1024
 
-// readBuffers returns the buffers of the call in its thread's memory, if it has any, and their total size.
-func (c systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, size uint64) {
-	address, count := uintptr(c.arguments[1]), c.arguments[2]
-	switch c.number {
+// ReadBuffers returns the buffers of the call in its thread's memory, if it has any, and their total size.
+func (c SystemCall) ReadBuffers(threadID uint32) (buffers []unix.RemoteIovec, size uint64) {
+	address, count := uintptr(c.Arguments[1]), c.Arguments[2]
+	switch c.Number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_READ, unix.SYS_PREAD64:
 		return []unix.RemoteIovec{{Base: address, Len: int(count)}}, count
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
@@ -123,7 +123,7 @@ func (c systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec, si
 func readArray[T any](threadID uint32, address uintptr, count uint64) []T {
 	elements := make([]T, count)
 	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), len(elements)*int(unsafe.Sizeof(elements[0])))
-	if !readMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
+	if !ReadMemory(threadID, []unix.RemoteIovec{{Base: address, Len: len(encoded)}}, encoded) {
 		return nil
 	}
 	return elements
@@ -135,21 +135,24 @@ func readDescriptorInfo(threadID, descriptor uint32) string {
 	return string(info)
 }
 
-// readMemory fills destination, which is not empty, from consecutive buffers of a thread.
-func readMemory(threadID uint32, buffers []unix.RemoteIovec, destination []byte) bool {
+// ReadMemory fills destination, which is not empty, from consecutive buffers of a thread.
+func ReadMemory(threadID uint32, buffers []unix.RemoteIovec, destination []byte) bool {
 	local := unix.Iovec{Base: &destination[0]}
 	local.SetLen(len(destination))
 	byteCount, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
 	return err == nil && byteCount == len(destination)
 }
 
-// isKernelThread reports whether a thread is known to have no address space.
-func isKernelThread(threadID uint32) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	return err == nil && !strings.Contains(string(status), "\nVmSize:")
+// IsWrite reports whether the call writes synchronously.
+func (c SystemCall) IsWrite() bool {
+	switch c.Number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		return true
+	}
+	return false
 }
 
-// hasExited reports whether a thread is known to have exited.
-func hasExited(threadID uint32) bool {
-	return threadID != 0 && errors.Is(unix.Kill(int(threadID), 0), unix.ESRCH)
+// IsTruncate reports whether the call can truncate a file.
+func (c SystemCall) IsTruncate() bool {
+	return c.Number == unix.SYS_FTRUNCATE || c.Number == unix.SYS_TRUNCATE
 }

@@ -1,4 +1,4 @@
-package mount
+package caller
 
 import (
 	"testing"
@@ -19,7 +19,7 @@ func TestTraceEnvironmentDecidesWhetherAMountStarts(t *testing.T) {
 		{traceEnvironment{}, true, "--allow-other"},
 		{traceEnvironment{hasCapableRootParent: true}, false, "root's other processes"},
 	} {
-		err := test.environment.checkOptions(Options{AllowOther: test.allowOther})
+		err := test.environment.checkOptions(test.allowOther)
 		if test.expectedCause == "" {
 			require.NoError(t, err)
 		} else {

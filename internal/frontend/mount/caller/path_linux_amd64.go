@@ -1,8 +1,8 @@
-package mount
+package caller
 
 import "golang.org/x/sys/unix"
 
-// getArchitecturePathArguments is getPathArguments for the calls that not every architecture has.
+// getArchitecturePathArguments is GetPathArguments for the calls that not every architecture has.
 func getArchitecturePathArguments(number uint64) []int {
 	switch number {
 	case unix.SYS_OPEN, unix.SYS_CREAT, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_ACCESS, unix.SYS_READLINK, unix.SYS_MKDIR, unix.SYS_RMDIR,
@@ -18,4 +18,5 @@ func getArchitecturePathArguments(number uint64) []int {
 	return nil
 }
 
-func isArchitectureAccess(number uint64) bool { return number == unix.SYS_ACCESS }
+// IsArchitectureAccess reports whether a call is access(2), which not every architecture has.
+func IsArchitectureAccess(number uint64) bool { return number == unix.SYS_ACCESS }

@@ -1,4 +1,4 @@
-package mount
+package caller
 
 import (
 	"fmt"
@@ -16,8 +16,8 @@ func FuzzParseSystemCall(f *testing.F) {
 		if !ok {
 			return
 		}
-		printed := fmt.Sprint(call.number)
-		for _, argument := range call.arguments {
+		printed := fmt.Sprint(call.Number)
+		for _, argument := range call.Arguments {
 			printed += fmt.Sprintf(" %#x", argument)
 		}
 		reparsed, ok := parseSystemCall(printed + " 0x1 0x1\n")
@@ -31,15 +31,5 @@ func FuzzParseFileSizeLimit(f *testing.F) {
 	f.Fuzz(func(t *testing.T, limit uint64, suffix string) {
 		parseFileSizeLimit(suffix)
 		require.Equal(t, limit, parseFileSizeLimit(fmt.Sprintf("Limit\n%-25s %-20d %s", "Max file size", limit, suffix)))
-	})
-}
-
-func FuzzHasMapping(f *testing.F) {
-	const line = "7f0000000000-7f0000001000 r--s 00000000 00:2f 4294967298 /mnt/a file\n"
-	f.Add(line)
-	f.Fuzz(func(t *testing.T, maps string) {
-		if !hasMapping(maps+"\n"+line, 1<<32+2) || hasMapping(maps+"\n"+line, 7) != hasMapping(maps, 7) {
-			t.Fatalf("maps %q change the result for the next line", maps)
-		}
 	})
 }

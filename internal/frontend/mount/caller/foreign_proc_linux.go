@@ -1,7 +1,7 @@
-package mount
+package caller
 
 // A request has its caller's ID in the mount's PID namespace. If /proc is that of an outer namespace, it shows another thread
-// under that ID, so the mount treats every caller as anonymous (journal/bugs/wb2-foreign-proc.md).
+// under that ID, so the mount treats every caller as anonymous.
 
 import (
 	"os"
@@ -18,14 +18,14 @@ const (
 	opcodeSetLockWait = 33
 )
 
-// hasForeignProc reads NSpid, which has an ID for each PID namespace from that of /proc to that of the process.
-var hasForeignProc = sync.OnceValue(func() bool {
+// HasForeignProc reads NSpid, which has an ID for each PID namespace from that of /proc to that of the process.
+var HasForeignProc = sync.OnceValue(func() bool {
 	status, _ := os.ReadFile("/proc/self/status") // Without /proc/self, Mount fails.
 	return regexp.MustCompile(`\nNSpid:\t\d+\t`).Match(status)
 })
 
-// clearCallerID makes a request look like one from outside the mount's PID namespace. Probes are known by their IDs, and keep them.
-func clearCallerID(request []byte) {
+// ClearCallerID makes a request look like one from outside the mount's PID namespace. Probes are known by their IDs, and keep them.
+func ClearCallerID(request []byte) {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if unix.Tgkill(os.Getpid(), int(header.Pid), 0) == nil {
 		return

@@ -1,0 +1,8 @@
+//go:build linux && !amd64 && !arm64
+
+package caller
+
+func getArchitecturePathArguments(uint64) []int { return nil }
+
+// IsArchitectureAccess reports whether a call is access(2), which not every architecture has.
+func IsArchitectureAccess(uint64) bool { return false }

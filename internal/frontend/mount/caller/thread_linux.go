@@ -1,0 +1,95 @@
+package caller
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need
+// CAP_SYS_RESOURCE for another user's thread.
+func ReadFileSizeLimit(threadID uint32) uint64 {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", threadID))
+	return parseFileSizeLimit(string(limits))
+}
+
+func parseFileSizeLimit(limits string) uint64 {
+	_, row, _ := strings.Cut(limits, "\nMax file size ")
+	softLimit, _, _ := strings.Cut(strings.TrimLeft(row, " "), " ")
+	if softLimit == "unlimited" {
+		return math.MaxUint64
+	}
+	limit, _ := strconv.ParseUint(softLimit, 10, 64)
+	return limit
+}
+
+// IsKernelThread reports whether a thread is known to have no address space.
+func IsKernelThread(threadID uint32) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	return err == nil && !strings.Contains(string(status), "\nVmSize:")
+}
+
+// HasExited reports whether a thread is known to have exited.
+func HasExited(threadID uint32) bool {
+	return threadID != 0 && errors.Is(unix.Kill(int(threadID), 0), unix.ESRCH)
+}
+
+// IsBeingKilled reports whether SIGKILL is pending, which the kernel also sets for any other signal
+// that terminates the process without a core dump.
+func IsBeingKilled(threadID uint32) bool {
+	return ReadStatusField(threadID, "SigPnd", 16)&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+// IsProcessKilled reports whether a thread's process has been sent a signal that terminates it. Unlike the thread's
+// SIGKILL, that signal stays pending while the process exits.
+func IsProcessKilled(threadID uint32) bool {
+	signals := ReadStatusField(threadID, "ShdPnd", 16)
+	for _, name := range []string{"SigBlk", "SigIgn", "SigCgt"} {
+		signals &^= ReadStatusField(threadID, name, 16)
+	}
+	for _, harmless := range []syscall.Signal{syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGURG, syscall.SIGWINCH} {
+		signals &^= 1 << (harmless - 1)
+	}
+	return signals != 0 || isExitingBySignal(threadID)
+}
+
+// isExitingBySignal also finds a signal that is no longer pending, such as that of abort(3). /proc shows the
+// exit status only to a process with the same user ID or CAP_SYS_PTRACE.
+func isExitingBySignal(threadID uint32) bool {
+	const flagsIndex, exitStatusIndex, exitingFlag = 6, 49, 0x4 // That flag is PF_EXITING.
+	fields := ReadStatFields(threadID)
+	if len(fields) <= exitStatusIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 32)
+	status, _ := strconv.ParseUint(string(fields[exitStatusIndex]), 10, 32)
+	return flags&exitingFlag != 0 && syscall.WaitStatus(status).Signaled()
+}
+
+// ReadStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.
+func ReadStatusField(threadID uint32, name string, base int) uint64 {
+	digits, _ := ReadStatusLine(threadID, name)
+	value, _ := strconv.ParseUint(digits, base, 64)
+	return value
+}
+
+// ReadStatusLine returns the text of a field of /proc/THREAD/status.
+func ReadStatusLine(threadID uint32, name string) (value string, isVisible bool) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	_, rest, isVisible := strings.Cut(string(status), "\n"+name+":\t")
+	value, _, _ = strings.Cut(rest, "\n")
+	return value, isVisible
+}
+
+// ReadStatFields returns the fields of a thread's stat file in /proc from the third on. The name before them can have any bytes.
+func ReadStatFields(id uint32) [][]byte {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
