@@ -19,9 +19,9 @@ func newAuditCommand(app *application) *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "audit [--volume V] [--after SEQUENCE] [--json]",
-		Short: "Print the log of changes to volumes, members, key epochs, snapshots and holds",
+		Short: "Print the log of changes to volumes, members, key epochs, snapshots, holds and the trash",
 		Long: `Audit prints the cluster's replicated audit log, oldest first, one entry per line. An entry is stored
-in the same atomic step as its change.`,
+in the same atomic step as its change or, for the trash, just before it.`,
 		Example: "  blindfs audit --volume legal\n  blindfs audit --json --after 1200",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
@@ -55,7 +55,7 @@ in the same atomic step as its change.`,
 func newAuditRecord(entry *wire.AuditEntry) slog.Record {
 	record := slog.NewRecord(time.Unix(0, entry.TimeNs).UTC(), slog.LevelInfo, "", 0)
 	record.Add("sequence", entry.Sequence, "action", strings.ToLower(entry.Action.String()), "volume", entry.VolumeName,
-		"member", entry.MemberName, "device", entry.DeviceName, "snapshot", entry.SnapshotName, "hold", entry.HoldReason)
+		"member", entry.MemberName, "device", entry.DeviceName, "snapshot", entry.SnapshotName, "hold", entry.HoldReason, "detail", entry.Detail)
 	if entry.Schedule != nil {
 		record.Add("interval_seconds", entry.Schedule.IntervalSeconds, "keep_count", entry.Schedule.KeepCount)
 	}

@@ -47,6 +47,7 @@ func TestDrainOfLostServersReportsBlocksWithoutCopy(t *testing.T) {
 					lost[1].Start()
 				} else {
 					require.NoError(t, volume.Unlink(ctx, format.RootID, "file"))
+					require.NoError(t, volume.EmptyTrash(ctx))
 					require.NoError(t, c.Close())
 					c.Client = cluster.Dial("admin2", nil)
 				}

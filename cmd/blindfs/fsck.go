@@ -53,6 +53,8 @@ type fsckAuthentication struct {
 	DamagedFiles []string `json:"damaged_files"`
 	// UnnamedFileCount counts the files with an unreadable block that only a client keeps.
 	UnnamedFileCount int `json:"damaged_files_without_name,omitempty"`
+	// DamagedTrashEntries are VOLUME:ID for each entry of a trash that has an unreadable block.
+	DamagedTrashEntries []string `json:"damaged_trash_entries,omitempty"`
 	// DamagedSnapshots are those that have an unreadable block, or a file whose contents are lost or incomplete.
 	DamagedSnapshots []string `json:"damaged_snapshots"`
 	// ReadableSnapshots repeats the DamagedSnapshots whose unreadable blocks all belong to files without a name.
@@ -411,6 +413,9 @@ func (r *fsckReport) print(output io.Writer) error {
 	}
 	for _, filePath := range r.DamagedFiles {
 		fmt.Fprintln(output, "damaged file:", escapeText(filePath))
+	}
+	for _, entry := range r.DamagedTrashEntries {
+		fmt.Fprintf(output, "damaged trash entry: %s ('blindfs trash purge' erases it)\n", escapeText(entry))
 	}
 	if r.UnnamedFileCount > 0 {
 		fmt.Fprintf(output, "%d damaged files have no name. Each is deleted within 3 minutes, once the client that has it open closes it, "+

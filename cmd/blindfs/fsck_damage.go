@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -59,6 +60,10 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 		s.DamagedFiles = append(s.DamagedFiles, string(found))
 	}
 	filesByVolume := map[uint64][]string{}
+	trashIDs, err := s.findTrashIDs(ctx, volumes)
+	if s.DamagedTrashEntries = nil; err != nil {
+		return false, err
+	}
 	for _, file := range slices.Sorted(maps.Keys(s.Blocks.Report.LostFiles)) {
 		lost := s.Blocks.Report.LostFiles[file]
 		id := uint64(lost.Volume)
@@ -74,8 +79,13 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 		if err != nil {
 			return false, err
 		}
-		if linkCount == 0 {
+		for _, trashID := range trashIDs[file] {
 			if isDamaged {
+				s.DamagedTrashEntries = append(s.DamagedTrashEntries, fmt.Sprintf("%s:%d", volumes[id].name, trashID))
+			}
+		}
+		if linkCount == 0 {
+			if isDamaged && len(trashIDs[file]) == 0 {
 				s.UnnamedFileCount++
 			}
 			continue
@@ -97,6 +107,28 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 	slices.Sort(s.DamagedUnlistedVolumes)
 	s.DamagedUnlistedVolumes = slices.Compact(s.DamagedUnlistedVolumes)
 	return isComplete, nil
+}
+
+// findTrashIDs returns the IDs of the trash entries of each of the report's LostFiles.
+func (s *fsckState) findTrashIDs(ctx context.Context, volumes fsckVolumes) (map[string][]uint64, error) {
+	ids, isListed := map[string][]uint64{}, map[*client.Volume]bool{nil: true}
+	for _, lost := range s.Blocks.Report.LostFiles {
+		volume := volumes[uint64(lost.Volume)].opened
+		if isListed[volume] {
+			continue
+		}
+		isListed[volume] = true
+		records, err := volume.ListTrash(ctx, 0, math.MaxUint64)
+		if err != nil && !isRemoved(err) && !errors.Is(err, errcode.UnsupportedVersion) {
+			return nil, err
+		}
+		for _, record := range records {
+			if file := record.Info.ID.String(); s.Blocks.Report.LostFiles[file] != nil {
+				ids[file] = append(ids[file], record.ID)
+			}
+		}
+	}
+	return ids, nil
 }
 
 // listCurrentPaths returns the found paths that still lead to file.

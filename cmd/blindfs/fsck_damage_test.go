@@ -173,6 +173,7 @@ func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
 		member, _ := cluster.AddMember(administrator, simcluster.VolumeName, "mount", wire.Role_WRITER)
 		mount, err := member.OpenVolume(ctx, simcluster.VolumeName)
 		require.NoError(t, err)
+		clienttest.DisableTrash(t, cluster.OpenVolume("owner"))
 		defer mount.EnableSessionRecovery()()
 		handle := mount.Open(clienttest.CreateFile(t, mount, []byte("open")))
 		defer handle.Close()

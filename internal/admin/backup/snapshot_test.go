@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -177,6 +178,7 @@ func TestBackupResumesFromAnyPrefix(t *testing.T) {
 
 func TestTemporarySnapshotEndsWithItsSession(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		clienttest.DisableTrash(t, f.Volume)
 		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(100_000)})
 		f.writeBackup()
 		require.NoError(t, f.Unlink(f.ctx, format.RootID, "file"))

@@ -37,7 +37,7 @@ func (s *Store) Defragment(ctx context.Context, id format.FileID) (int, error) {
 		current, err := f.lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(end - first)}}})
 		if err == nil {
 			err = session.RunParallel(ctx, findFragmentedRuns(current), func(ctx context.Context, run []extent) error {
-				err := f.resealBlocks(ctx, current.state, run)
+				err := f.resealBlocks(ctx, current.state, run, false)
 				if err == nil {
 					removedCount.Add(int64(len(run) - 1))
 				}

@@ -140,5 +140,5 @@ func (p fragmentedPage) merge(ctx context.Context) (blockCount int64, err error)
 	if len(extents) == 0 {
 		return 0, nil
 	}
-	return countBlocks(extents), f.resealBlocks(ctx, current.state, extents)
+	return countBlocks(extents), f.resealBlocks(ctx, current.state, extents, false)
 }

@@ -22,7 +22,7 @@ const (
 
 // RekeyContent reseals the blocks of a file whose key epoch is below epoch, and adds their number to blockCount.
 // It makes progress under any load, because a block that it loses to another writer needs no resealing.
-func (s *Store) RekeyContent(ctx context.Context, id format.FileID, epoch uint32, blockCount *atomic.Int64) error {
+func (s *Store) RekeyContent(ctx context.Context, id format.FileID, epoch uint32, allowTrashed bool, blockCount *atomic.Int64) error {
 	f := s.getFile(id)
 	var damage error
 	var damagedGeneration uint64
@@ -36,7 +36,7 @@ func (s *Store) RekeyContent(ctx context.Context, id format.FileID, epoch uint32
 		case damage != nil && state.Generation == damagedGeneration:
 			return damage
 		default:
-			if err = f.resealBlocks(ctx, state, retired); err == nil {
+			if err = f.resealBlocks(ctx, state, retired, allowTrashed); err == nil {
 				blockCount.Add(countBlocks(retired))
 			}
 		}

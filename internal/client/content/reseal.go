@@ -12,7 +12,7 @@ import (
 
 // resealBlocks stores the same plaintext again, under the newest key epoch and one write ID for each run
 // of consecutive blocks. It fails with Conflict if any of the blocks has changed or is contended.
-func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []extent) error {
+func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []extent, allowTrashed bool) error {
 	blocks := map[uint64][]byte{}
 	var readSet []*wire.BlockVersion
 	for _, old := range extents {
@@ -29,7 +29,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 	}
 	err = f.Volume.Retry(ctx, func() error {
 		request := f.newCommit(op, readSet)
-		request.Reseal = true
+		request.Reseal, request.AllowTrashed = true, allowTrashed
 		transfer := upload{file: f, keys: f.GetKeys(), blocks: blocks, commit: request}
 		transfer.assignExtents()
 		if err := transfer.putBlocks(ctx); err != nil {

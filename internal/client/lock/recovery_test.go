@@ -57,6 +57,7 @@ func TestLocksAreRecoveredUnlessAnotherClientLocked(t *testing.T) {
 func TestUnlinkedOpenFileOutlastsItsSession(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, other, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("other"), t.Context()
+		clienttest.DisableTrash(t, other)
 		defer a.EnableSessionRecovery()()
 		file := clienttest.CreateInode(t, a, format.RootID, "file", namespace.NewInode{Mode: 0o644, Data: []byte("data")}).ID
 		handle := a.Open(file)
@@ -78,6 +79,7 @@ func TestUnlinkedOpenFileOutlastsItsSession(t *testing.T) {
 func TestDisabledRecoveryRetainsNoFile(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, other := cluster.OpenVolume("a"), cluster.OpenVolume("other")
+		clienttest.DisableTrash(t, other)
 		disableRecovery := a.EnableSessionRecovery()
 		file := clienttest.CreateInode(t, a, format.RootID, "file", namespace.NewInode{Mode: 0o644}).ID
 		a.Open(file)

@@ -244,7 +244,7 @@ func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change Attri
 		}
 		previousMode := opened.attributes.Mode
 		change.applyTo(opened)
-		reply, err = t.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes, opened.attributes.Mode == previousMode)
+		reply, err = t.replaceVersioned(ctx, id, seal.PurposeAttributes, view.Inode.Attributes, opened.attributes, replacementOptions{keepsMode: opened.attributes.Mode == previousMode})
 		return err
 	})
 	if err != nil {

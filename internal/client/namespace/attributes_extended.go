@@ -123,7 +123,7 @@ func (t *Tree) UpdateExtendedAttributes(ctx context.Context, id format.FileID, e
 			}
 			list.Attributes = append(list.Attributes, &wire.ExtendedAttributes_Attribute{Name: []byte(name), Value: value})
 		}
-		_, err = t.replaceVersioned(ctx, id, seal.PurposeExtendedAttributes, current, &list, true)
+		_, err = t.replaceVersioned(ctx, id, seal.PurposeExtendedAttributes, current, &list, replacementOptions{keepsMode: true})
 		return err
 	})
 }

@@ -81,11 +81,15 @@ func (t *Tree) openVersioned(ctx context.Context, id format.FileID, purpose seal
 	})
 }
 
+// replacementOptions has the fields of wire.ChangeNamespaceRequest_SetAttributes with the same names.
+type replacementOptions struct{ keepsMode, allowTrashed bool }
+
 // replaceVersioned stores message as the successor of current. It fails with Conflict if current has
-// been replaced already. keepsMode says that the inode has the same mode afterwards.
-func (t *Tree) replaceVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, current *wire.VersionedValue, message attributeMessage, keepsMode bool) (*wire.InodeView, error) {
+// been replaced already.
+func (t *Tree) replaceVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, current *wire.VersionedValue, message attributeMessage, options replacementOptions) (*wire.InodeView, error) {
 	padded, err := padAttributes(message)
-	if keepsMode = keepsMode && purpose == seal.PurposeAttributes; keepsMode && err == nil {
+	keepsMode := options.keepsMode && purpose == seal.PurposeAttributes
+	if keepsMode && err == nil {
 		keepsMode, err = t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3)
 	}
 	if err != nil {
@@ -93,10 +97,11 @@ func (t *Tree) replaceVersioned(ctx context.Context, id format.FileID, purpose s
 	}
 	return t.changeNamespace(ctx, func(_ context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
 		request.Change = &wire.ChangeNamespaceRequest_SetAttributes_{SetAttributes: &wire.ChangeNamespaceRequest_SetAttributes{
-			File:      id[:],
-			Value:     sealVersioned(keys.File(id), purpose, current.GetVersion()+1, padded),
-			Extended:  purpose == seal.PurposeExtendedAttributes,
-			KeepsMode: keepsMode,
+			File:         id[:],
+			Value:        sealVersioned(keys.File(id), purpose, current.GetVersion()+1, padded),
+			Extended:     purpose == seal.PurposeExtendedAttributes,
+			KeepsMode:    keepsMode,
+			AllowTrashed: options.allowTrashed,
 		}}
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -55,6 +56,7 @@ func (f *heldFile) resendRequest() {
 
 func TestDelayedHoldAfterItsReleaseIsIgnored(t *testing.T) {
 	runWithHeldFile(t, func(f *heldFile) {
+		clienttest.DisableTrash(f.T, f.other)
 		f.handle.Close()
 		time.Sleep(2 * time.Second)
 		f.resendRequest()

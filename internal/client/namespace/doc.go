@@ -4,6 +4,7 @@
 //     a keyed hash of its name (name_hash.go). condition.go makes a change depend on other entries.
 //   - Attributes are sealed, so a change is a read followed by a compare-and-swap (attributes*.go).
 //   - A [Handle] keeps an unlinked inode from being reclaimed (handle.go).
+//   - trash.go lists, restores and purges the entries that the shard keeps after their removal.
 //   - rekey.go visits every inode to reseal what is under a retired key epoch.
 //
 // # Invariants

@@ -23,13 +23,17 @@ const (
 // Link adds a name to an inode that is not a directory. With replace, it atomically takes the name
 // from another such inode.
 func (t *Tree) Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (Info, error) {
-	if err := t.validateNewName(parent, name); err != nil {
+	return t.linkInode(ctx, id, entryName{parent, name}, replace, 0)
+}
+
+// linkInode restores the trash record trashID, unless that is 0.
+func (t *Tree) linkInode(ctx context.Context, id format.FileID, entry entryName, replace bool, trashID uint64) (Info, error) {
+	if err := t.validateNewName(entry.parent, entry.name); err != nil {
 		return Info{}, err
 	}
-	entry := entryName{parent, name}
 	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
 		key, err := t.buildChangeKey(ctx, keys, entry)
-		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace}
+		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace, TrashId: trashID}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
 		t.contents.RequireOwnCommits(request, id)
 		return err

@@ -170,6 +170,7 @@ func TestResolveChecksItsPredictions(t *testing.T) {
 func TestOpenFileOutlivesItsName(t *testing.T) {
 	runRecorded(t, func(t *testing.T, cluster *simcluster.Cluster, recorder *requestRecorder) {
 		holder, other := cluster.OpenVolume("holder"), cluster.OpenVolume("other")
+		clienttest.DisableTrash(t, other)
 		id := clienttest.CreateInode(t, other, format.RootID, "file", namespace.NewInode{Data: []byte("old")}).ID
 		brief := holder.Open(id)
 		time.Sleep(900 * time.Millisecond)

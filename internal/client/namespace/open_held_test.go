@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -15,6 +16,7 @@ import (
 func TestOpenHeldOutlastsImmediatePartition(t *testing.T) {
 	runRecorded(t, func(t *testing.T, cluster *simcluster.Cluster, recorder *requestRecorder) {
 		ctx, holder, other := t.Context(), cluster.OpenVolume("holder"), cluster.OpenVolume("other")
+		clienttest.DisableTrash(t, other)
 		defer holder.EnableSessionRecovery()()
 		info, err := other.Create(ctx, format.RootID, "file", namespace.NewInode{Data: []byte("old")})
 		require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
@@ -24,6 +25,8 @@ type rekeyer struct {
 	*Tree
 	epoch    uint32
 	progress *RekeyProgress
+	// hasTrash is false below feature level 3.
+	hasTrash bool
 }
 
 // Rekey reseals every block, length, name and attribute that is under a retired key epoch, and returns
@@ -34,7 +37,7 @@ func (t *Tree) Rekey(ctx context.Context, progress *RekeyProgress) (epoch uint32
 	if epoch, err = t.volume.RefreshKeys(ctx); err != nil {
 		return 0, err
 	}
-	r := rekeyer{t, epoch, progress}
+	r := rekeyer{Tree: t, epoch: epoch, progress: progress}
 	countResealed := func() int64 { return progress.BlockCount.Load() + progress.ValueCount.Load() }
 	for previous := int64(-1); err == nil && countResealed() > previous; {
 		previous = countResealed()
@@ -46,6 +49,17 @@ func (t *Tree) Rekey(ctx context.Context, progress *RekeyProgress) (epoch uint32
 // runPass goes on after damaged data, so that one bad block does not keep the rest under an old key.
 func (r rekeyer) runPass(ctx context.Context) error {
 	var firstDamage atomic.Pointer[error]
+	deferDamage := func(err error) error {
+		if errcode.IsDamage(err) {
+			firstDamage.CompareAndSwap(nil, &err)
+			return nil
+		}
+		return err
+	}
+	_, err := r.GetTrashSummary(ctx)
+	if r.hasTrash = err == nil; err != nil && !errors.Is(err, errcode.UnsupportedVersion) {
+		return err
+	}
 	for request := (&wire.ListInodesRequest{Volume: uint64(r.volume.ID)}); ; {
 		page, err := session.Call(ctx, r.volume.Client, r.volume.Shard, wire.ListInodes, request)
 		if err != nil {
@@ -59,19 +73,27 @@ func (r rekeyer) runPass(ctx context.Context) error {
 			if err == nil {
 				err = r.resealInode(ctx, id)
 			}
+			if errors.Is(err, errcode.FileDeleted) { // It may have been trashed meanwhile.
+				err = r.resealInode(ctx, id)
+			}
 			if err == nil || errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.NotFound) {
 				return nil
 			}
-			if err = fmt.Errorf("rekey inode %v: %w", id, err); errcode.IsDamage(err) {
-				firstDamage.CompareAndSwap(nil, &err)
-				return nil
-			}
-			return err
+			return deferDamage(fmt.Errorf("rekey inode %v: %w", id, err))
 		})
 		if err != nil {
 			return err
 		}
 		request.After = page.Files[len(page.Files)-1]
+	}
+	// This comes last, because an entry keeps its sealed name on the way into the trash, but not on the way out.
+	err = r.visitTrashPages(ctx, 0, math.MaxUint64, func(page *wire.ListTrashResponse) error {
+		return session.RunParallel(ctx, page.Records, func(ctx context.Context, record *wire.TrashRecord) error {
+			return deferDamage(r.resealTrashName(ctx, record))
+		})
+	})
+	if err != nil && !errors.Is(err, errcode.UnsupportedVersion) {
+		return fmt.Errorf("rekey the trash: %w", err)
 	}
 	if damage := firstDamage.Load(); damage != nil {
 		return *damage
@@ -86,13 +108,13 @@ func (r rekeyer) isRetired(sealed []byte) bool {
 func (r rekeyer) resealInode(ctx context.Context, id format.FileID) error {
 	var view *wire.InodeView
 	err := r.retryInodeChange(ctx, id, func(ctx context.Context) (err error) {
-		if view, err = r.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeExtendedAttributes: true}); err != nil {
+		if view, err = r.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeExtendedAttributes: true, AllowTrashed: r.hasTrash}); err != nil {
 			return err
 		}
-		if err := r.resealVersioned(ctx, id, seal.PurposeAttributes, view.Inode.GetAttributes(), &wire.InodeAttributes{}); err != nil {
+		if err := r.resealVersioned(ctx, id, seal.PurposeAttributes, view.Inode.GetAttributes(), &wire.InodeAttributes{}, isTrashed(view)); err != nil {
 			return err
 		}
-		return r.resealVersioned(ctx, id, seal.PurposeExtendedAttributes, view.ExtendedAttributes, &wire.ExtendedAttributes{})
+		return r.resealVersioned(ctx, id, seal.PurposeExtendedAttributes, view.ExtendedAttributes, &wire.ExtendedAttributes{}, isTrashed(view))
 	})
 	switch {
 	case err != nil:
@@ -100,18 +122,18 @@ func (r rekeyer) resealInode(ctx context.Context, id format.FileID) error {
 	case view.Inode.GetType() == wire.Inode_DIRECTORY:
 		return r.resealNames(ctx, id)
 	case view.Inode.GetType() == wire.Inode_FILE:
-		return r.contents.RekeyContent(ctx, id, r.epoch, &r.progress.BlockCount)
+		return r.contents.RekeyContent(ctx, id, r.epoch, isTrashed(view), &r.progress.BlockCount)
 	}
 	return nil
 }
 
-func (r rekeyer) resealVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, value *wire.VersionedValue, message attributeMessage) error {
+func (r rekeyer) resealVersioned(ctx context.Context, id format.FileID, purpose seal.Purpose, value *wire.VersionedValue, message attributeMessage, allowTrashed bool) error {
 	if !r.isRetired(value.GetSealed()) {
 		return nil
 	}
 	err := r.openVersioned(ctx, id, purpose, value, message)
 	if err == nil {
-		_, err = r.replaceVersioned(ctx, id, purpose, value, message, true)
+		_, err = r.replaceVersioned(ctx, id, purpose, value, message, replacementOptions{keepsMode: true, allowTrashed: allowTrashed})
 	}
 	if err == nil {
 		r.progress.ValueCount.Add(1)
@@ -152,4 +174,29 @@ func (r rekeyer) resealNames(ctx context.Context, directory format.FileID) error
 		request.PageToken = page.NextPageToken
 	}
 	return nil
+}
+
+// isTrashed reports whether only an administrator of the volume may reseal the inode.
+func isTrashed(view *wire.InodeView) bool {
+	return view.Inode.GetTrashState() != wire.Inode_NOT_TRASHED
+}
+
+func (r rekeyer) resealTrashName(ctx context.Context, record *wire.TrashRecord) error {
+	if !r.isRetired(record.SealedName) {
+		return nil
+	}
+	entry, child, err := r.openTrashName(ctx, record)
+	if err != nil {
+		return err
+	}
+	_, err = r.changeNamespace(ctx, func(_ context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
+		key := &wire.EntryKey{Parent: record.Parent, NameHash: make([]byte, wire.NameHashSize)} // A record has no name hash.
+		reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child), TrashId: record.Id}
+		change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
+		return nil
+	})
+	if err == nil {
+		r.progress.ValueCount.Add(1)
+	}
+	return err
 }

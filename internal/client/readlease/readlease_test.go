@@ -548,6 +548,7 @@ func TestLossOfAccessEndsLeases(t *testing.T) {
 
 func TestDeletionOfContentsIsRecalled(t *testing.T) {
 	runFixture(t, 2, func(f *fixture) {
+		clienttest.DisableTrash(f.T, f.writer)
 		id := clienttest.CreateInode(f.T, f.writer, format.RootID, "a", namespace.NewInode{Data: []byte("old")}).ID
 		f.acquireLeases(func() { f.requireContents(id, "old") })
 		require.NoError(f, f.writer.Unlink(f.Context(), format.RootID, "a"))

@@ -199,6 +199,7 @@ func TestListingIsRepeatedAfterListedInodeIsReclaimed(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, s.volume.Link(t.Context(), "/file", "/version2"))
 		require.NoError(t, s.volume.Remove(t.Context(), "/version1"))
+		require.NoError(t, s.volume.EmptyTrash(t.Context()))
 		time.Sleep(15 * time.Second)
 		for _, node := range cluster.Storage {
 			node.Start()

@@ -42,9 +42,11 @@ type HeartbeatRequest struct {
 	// The groups of which the server stores fragments, or which its map gives it.
 	Inventory []uint32 `protobuf:"varint,70,rep,packed,name=inventory,proto3" json:"inventory,omitempty"`
 	// Random for each start of the server; 0 from a server below feature level 2.
-	Incarnation   uint64 `protobuf:"fixed64,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"fixed64,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Since the last heartbeat, a put has lacked space, and was delayed only because of HeartbeatResponse.has_trash.
+	AwaitsTrashEviction bool `protobuf:"varint,80,opt,name=awaits_trash_eviction,json=awaitsTrashEviction,proto3" json:"awaits_trash_eviction,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -154,6 +156,13 @@ func (x *HeartbeatRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetAwaitsTrashEviction() bool {
+	if x != nil {
+		return x.AwaitsTrashEviction
+	}
+	return false
+}
+
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
 type MoveReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -222,7 +231,9 @@ type HeartbeatResponse struct {
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Absent if the request's placement_epoch is current.
-	Placement     *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// An eviction from the trash can free space, or has just done so.
+	HasTrash      bool `protobuf:"varint,80,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +287,13 @@ func (x *HeartbeatResponse) GetPlacement() *PlacementMap {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetHasTrash() bool {
+	if x != nil {
+		return x.HasTrash
+	}
+	return false
 }
 
 type StorageUsage struct {
@@ -1236,7 +1254,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\x8f\x03\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xc3\x03\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1249,19 +1267,21 @@ const file_admin_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12#\n" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1c\n" +
 	"\tinventory\x18F \x03(\rR\tinventory\x12 \n" +
-	"\vincarnation\x18\x14 \x01(\x06R\vincarnation\"]\n" +
+	"\vincarnation\x18\x14 \x01(\x06R\vincarnation\x122\n" +
+	"\x15awaits_trash_eviction\x18P \x01(\bR\x13awaitsTrashEviction\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
 	"groupEpoch\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\bR\ablocked\"\x88\x01\n" +
+	"\ablocked\x18\x03 \x01(\bR\ablocked\"\xa5\x01\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\"\xde\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1b\n" +
+	"\thas_trash\x18P \x01(\bR\bhasTrash\"\xde\x01\n" +
 	"\fStorageUsage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +

@@ -43,6 +43,11 @@ const (
 	// DELETE_VOLUME follows at the purge, unless UNDELETE_VOLUME does.
 	AuditEntry_BEGIN_DELETION  AuditEntry_Action = 26
 	AuditEntry_UNDELETE_VOLUME AuditEntry_Action = 27
+	// These are recorded before the volume's shard acts, so a failed attempt has an entry too.
+	AuditEntry_SET_TRASH_POLICY AuditEntry_Action = 40
+	AuditEntry_PURGE_TRASH      AuditEntry_Action = 41
+	// The servers have erased records before the end of their retention.
+	AuditEntry_EVICT_TRASH AuditEntry_Action = 42
 )
 
 // Enum value maps for AuditEntry_Action.
@@ -65,6 +70,9 @@ var (
 		25: "RELEASE_HOLD",
 		26: "BEGIN_DELETION",
 		27: "UNDELETE_VOLUME",
+		40: "SET_TRASH_POLICY",
+		41: "PURGE_TRASH",
+		42: "EVICT_TRASH",
 	}
 	AuditEntry_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":   0,
@@ -84,6 +92,9 @@ var (
 		"RELEASE_HOLD":         25,
 		"BEGIN_DELETION":       26,
 		"UNDELETE_VOLUME":      27,
+		"SET_TRASH_POLICY":     40,
+		"PURGE_TRASH":          41,
+		"EVICT_TRASH":          42,
 	}
 )
 
@@ -131,13 +142,15 @@ type AuditEntry struct {
 	VolumeName string `protobuf:"bytes,7,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
 	KeyEpoch   uint32 `protobuf:"varint,8,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	// The member or the administrator that the change concerns.
-	MemberName    string            `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	DeviceName    string            `protobuf:"bytes,10,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
-	DeviceKey     []byte            `protobuf:"bytes,11,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	Role          Role              `protobuf:"varint,12,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
-	SnapshotName  string            `protobuf:"bytes,20,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
-	HoldReason    string            `protobuf:"bytes,21,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
-	Schedule      *SnapshotSchedule `protobuf:"bytes,22,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	MemberName   string            `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	DeviceName   string            `protobuf:"bytes,10,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	DeviceKey    []byte            `protobuf:"bytes,11,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Role         Role              `protobuf:"varint,12,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	SnapshotName string            `protobuf:"bytes,20,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
+	HoldReason   string            `protobuf:"bytes,21,opt,name=hold_reason,json=holdReason,proto3" json:"hold_reason,omitempty"`
+	Schedule     *SnapshotSchedule `protobuf:"bytes,22,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// For the trash: the new policy, or the number of erased entries and the reason.
+	Detail        string `protobuf:"bytes,40,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +290,13 @@ func (x *AuditEntry) GetSchedule() *SnapshotSchedule {
 	return nil
 }
 
+func (x *AuditEntry) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // ReadAuditRequest reads one page of the audit log from the cluster group, linearizably.
 type ReadAuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +391,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xe7\x06\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xb7\a\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -394,7 +414,8 @@ const file_audit_proto_rawDesc = "" +
 	"\rsnapshot_name\x18\x14 \x01(\tR\fsnapshotName\x12\x1f\n" +
 	"\vhold_reason\x18\x15 \x01(\tR\n" +
 	"holdReason\x125\n" +
-	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\"\xdb\x02\n" +
+	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\x12\x16\n" +
+	"\x06detail\x18( \x01(\tR\x06detail\"\x93\x03\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -415,7 +436,10 @@ const file_audit_proto_rawDesc = "" +
 	"\x0fAPPROVE_RELEASE\x10\x18\x12\x10\n" +
 	"\fRELEASE_HOLD\x10\x19\x12\x12\n" +
 	"\x0eBEGIN_DELETION\x10\x1a\x12\x13\n" +
-	"\x0fUNDELETE_VOLUME\x10\x1b\"9\n" +
+	"\x0fUNDELETE_VOLUME\x10\x1b\x12\x14\n" +
+	"\x10SET_TRASH_POLICY\x10(\x12\x0f\n" +
+	"\vPURGE_TRASH\x10)\x12\x0f\n" +
+	"\vEVICT_TRASH\x10*\"9\n" +
 	"\x10ReadAuditRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"B\n" +
 	"\x11ReadAuditResponse\x12-\n" +

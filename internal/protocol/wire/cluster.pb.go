@@ -915,8 +915,10 @@ type ClusterCommand struct {
 	RecordServiceTime bool `protobuf:"varint,71,opt,name=record_service_time,json=recordServiceTime,proto3" json:"record_service_time,omitempty"`
 	// The certificate name of an administrator of the cluster that has connected. Needs feature level 2.
 	RecordAdministrator string `protobuf:"bytes,90,opt,name=record_administrator,json=recordAdministrator,proto3" json:"record_administrator,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Needs feature level 3.
+	RecordTrashAudit *AuditEntry `protobuf:"bytes,100,opt,name=record_trash_audit,json=recordTrashAudit,proto3" json:"record_trash_audit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterCommand) Reset() {
@@ -1052,6 +1054,13 @@ func (x *ClusterCommand) GetRecordAdministrator() string {
 		return x.RecordAdministrator
 	}
 	return ""
+}
+
+func (x *ClusterCommand) GetRecordTrashAudit() *AuditEntry {
+	if x != nil {
+		return x.RecordTrashAudit
+	}
+	return nil
 }
 
 // Downtimes is the part of the eviction delay that has passed for each storage server.
@@ -1219,7 +1228,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -1295,7 +1304,7 @@ const file_cluster_proto_rawDesc = "" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
 	"afterEpoch\x12'\n" +
-	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xa4\x06\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xe7\x06\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
@@ -1312,7 +1321,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eshard_recovery\x18K \x01(\v2\x16.blindfs.ShardRecoveryR\rshardRecovery\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12.\n" +
 	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTime\x121\n" +
-	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministratorB\x0f\n" +
+	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministrator\x12A\n" +
+	"\x12record_trash_audit\x18d \x01(\v2\x13.blindfs.AuditEntryR\x10recordTrashAuditB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
 	"\aseconds\x18\x01 \x03(\rR\aseconds\"\xb3\x01\n" +
@@ -1359,6 +1369,7 @@ var file_cluster_proto_goTypes = []any{
 	(*MemberCommand)(nil),           // 18: blindfs.MemberCommand
 	(*SnapshotCommand)(nil),         // 19: blindfs.SnapshotCommand
 	(*ShardRecovery)(nil),           // 20: blindfs.ShardRecovery
+	(*AuditEntry)(nil),              // 21: blindfs.AuditEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1375,12 +1386,13 @@ var file_cluster_proto_depIdxs = []int32{
 	18, // 11: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
 	19, // 12: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
 	20, // 13: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	14, // 14: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 14: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
+	14, // 15: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1388,6 +1400,7 @@ func file_cluster_proto_init() {
 	if File_cluster_proto != nil {
 		return
 	}
+	file_audit_proto_init()
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -154,7 +153,11 @@ type ShardFacts struct {
 	// Inode.min_contents for each of inode_keys.
 	MinContents []*ContentsVersion `protobuf:"bytes,70,rep,name=min_contents,json=minContents,proto3" json:"min_contents,omitempty"`
 	// For each of history_keys.
-	Histories     []*ContentsHistory `protobuf:"bytes,71,rep,name=histories,proto3" json:"histories,omitempty"`
+	Histories []*ContentsHistory `protobuf:"bytes,71,rep,name=histories,proto3" json:"histories,omitempty"`
+	// The mark that each of inode_keys requires of its contents, without file_key. Absent below feature level 3.
+	TrashMarks []*TrashMark `protobuf:"bytes,80,rep,name=trash_marks,json=trashMarks,proto3" json:"trash_marks,omitempty"`
+	// The sum of TrashSummary.block_count over the volumes whose trees the shard has.
+	TrashBlocks   uint64 `protobuf:"varint,81,opt,name=trash_blocks,json=trashBlocks,proto3" json:"trash_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +260,20 @@ func (x *ShardFacts) GetHistories() []*ContentsHistory {
 		return x.Histories
 	}
 	return nil
+}
+
+func (x *ShardFacts) GetTrashMarks() []*TrashMark {
+	if x != nil {
+		return x.TrashMarks
+	}
+	return nil
+}
+
+func (x *ShardFacts) GetTrashBlocks() uint64 {
+	if x != nil {
+		return x.TrashBlocks
+	}
+	return 0
 }
 
 // TombstoneDelivery has the next items of a namespace's queue of tombstones for one shard.
@@ -376,6 +393,51 @@ func (x *ModeAnnouncement) GetAttributeVersion() uint64 {
 	return 0
 }
 
+type TombstoneDeliveryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// FileState.stored_block_count for each of DeleteFilesCommand.trash_versions.
+	BlockCounts   []uint64 `protobuf:"varint,1,rep,packed,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstoneDeliveryResponse) Reset() {
+	*x = TombstoneDeliveryResponse{}
+	mi := &file_cross_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstoneDeliveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstoneDeliveryResponse) ProtoMessage() {}
+
+func (x *TombstoneDeliveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cross_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstoneDeliveryResponse.ProtoReflect.Descriptor instead.
+func (*TombstoneDeliveryResponse) Descriptor() ([]byte, []int) {
+	return file_cross_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TombstoneDeliveryResponse) GetBlockCounts() []uint64 {
+	if x != nil {
+		return x.BlockCounts
+	}
+	return nil
+}
+
 // FileStates names files of one shard. In a response, each view has its state, unless the file has none or lacks the
 // min_contents of the view's inode.
 type FileStates struct {
@@ -389,7 +451,7 @@ type FileStates struct {
 
 func (x *FileStates) Reset() {
 	*x = FileStates{}
-	mi := &file_cross_shard_proto_msgTypes[4]
+	mi := &file_cross_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +463,7 @@ func (x *FileStates) String() string {
 func (*FileStates) ProtoMessage() {}
 
 func (x *FileStates) ProtoReflect() protoreflect.Message {
-	mi := &file_cross_shard_proto_msgTypes[4]
+	mi := &file_cross_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +476,7 @@ func (x *FileStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileStates.ProtoReflect.Descriptor instead.
 func (*FileStates) Descriptor() ([]byte, []int) {
-	return file_cross_shard_proto_rawDescGZIP(), []int{4}
+	return file_cross_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileStates) GetVolume() uint64 {
@@ -456,7 +518,7 @@ const file_cross_shard_proto_rawDesc = "" +
 	"allowStale\x12!\n" +
 	"\fhistory_keys\x18F \x03(\fR\vhistoryKeys\x12%\n" +
 	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrierB\x12\n" +
-	"\x10_snapshot_volume\"\xb5\x03\n" +
+	"\x10_snapshot_volume\"\x8d\x04\n" +
 	"\n" +
 	"ShardFacts\x12\x1f\n" +
 	"\vused_blocks\x18\x01 \x03(\x04R\n" +
@@ -469,14 +531,19 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\a \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x10sessions_version\x18\b \x01(\x04R\x0fsessionsVersion\x12;\n" +
 	"\fmin_contents\x18F \x03(\v2\x18.blindfs.ContentsVersionR\vminContents\x126\n" +
-	"\thistories\x18G \x03(\v2\x18.blindfs.ContentsHistoryR\thistories\"`\n" +
+	"\thistories\x18G \x03(\v2\x18.blindfs.ContentsHistoryR\thistories\x123\n" +
+	"\vtrash_marks\x18P \x03(\v2\x12.blindfs.TrashMarkR\n" +
+	"trashMarks\x12!\n" +
+	"\ftrash_blocks\x18Q \x01(\x04R\vtrashBlocks\"`\n" +
 	"\x11TombstoneDelivery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"k\n" +
 	"\x10ModeAnnouncement\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
-	"\x11attribute_version\x18\x03 \x01(\x04R\x10attributeVersion\"j\n" +
+	"\x11attribute_version\x18\x03 \x01(\x04R\x10attributeVersion\">\n" +
+	"\x19TombstoneDeliveryResponse\x12!\n" +
+	"\fblock_counts\x18\x01 \x03(\x04R\vblockCounts\"j\n" +
 	"\n" +
 	"FileStates\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
@@ -495,28 +562,31 @@ func file_cross_shard_proto_rawDescGZIP() []byte {
 	return file_cross_shard_proto_rawDescData
 }
 
-var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cross_shard_proto_goTypes = []any{
-	(*ShardQuery)(nil),         // 0: blindfs.ShardQuery
-	(*ShardFacts)(nil),         // 1: blindfs.ShardFacts
-	(*TombstoneDelivery)(nil),  // 2: blindfs.TombstoneDelivery
-	(*ModeAnnouncement)(nil),   // 3: blindfs.ModeAnnouncement
-	(*FileStates)(nil),         // 4: blindfs.FileStates
-	(*ContentsVersion)(nil),    // 5: blindfs.ContentsVersion
-	(*ContentsHistory)(nil),    // 6: blindfs.ContentsHistory
-	(*DeleteFilesCommand)(nil), // 7: blindfs.DeleteFilesCommand
-	(*InodeView)(nil),          // 8: blindfs.InodeView
+	(*ShardQuery)(nil),                // 0: blindfs.ShardQuery
+	(*ShardFacts)(nil),                // 1: blindfs.ShardFacts
+	(*TombstoneDelivery)(nil),         // 2: blindfs.TombstoneDelivery
+	(*ModeAnnouncement)(nil),          // 3: blindfs.ModeAnnouncement
+	(*TombstoneDeliveryResponse)(nil), // 4: blindfs.TombstoneDeliveryResponse
+	(*FileStates)(nil),                // 5: blindfs.FileStates
+	(*ContentsVersion)(nil),           // 6: blindfs.ContentsVersion
+	(*ContentsHistory)(nil),           // 7: blindfs.ContentsHistory
+	(*TrashMark)(nil),                 // 8: blindfs.TrashMark
+	(*DeleteFilesCommand)(nil),        // 9: blindfs.DeleteFilesCommand
+	(*InodeView)(nil),                 // 10: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	5, // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
-	6, // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
-	7, // 2: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
-	8, // 3: blindfs.FileStates.views:type_name -> blindfs.InodeView
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6,  // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
+	7,  // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
+	8,  // 2: blindfs.ShardFacts.trash_marks:type_name -> blindfs.TrashMark
+	9,  // 3: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
+	10, // 4: blindfs.FileStates.views:type_name -> blindfs.InodeView
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cross_shard_proto_init() }
@@ -533,7 +603,7 @@ func file_cross_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cross_shard_proto_rawDesc), len(file_cross_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -918,7 +917,9 @@ type CommitRequest struct {
 	// Changes by the session of `operation` may follow expected_generation. It needs feature level 3.
 	AllowOwnChanges bool `protobuf:"varint,22,opt,name=allow_own_changes,json=allowOwnChanges,proto3" json:"allow_own_changes,omitempty"`
 	// Set only by the shard's leader, from feature level 3 on. The commit updates FileState.writer_session.
-	RecordWriter  bool `protobuf:"varint,23,opt,name=record_writer,json=recordWriter,proto3" json:"record_writer,omitempty"`
+	RecordWriter bool `protobuf:"varint,23,opt,name=record_writer,json=recordWriter,proto3" json:"record_writer,omitempty"`
+	// Allows a reseal of trashed contents. It needs feature level 3 and the administrator role.
+	AllowTrashed  bool `protobuf:"varint,88,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1111,13 @@ func (x *CommitRequest) GetAllowOwnChanges() bool {
 func (x *CommitRequest) GetRecordWriter() bool {
 	if x != nil {
 		return x.RecordWriter
+	}
+	return false
+}
+
+func (x *CommitRequest) GetAllowTrashed() bool {
+	if x != nil {
+		return x.AllowTrashed
 	}
 	return false
 }
@@ -2137,7 +2145,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc0\a\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xe5\a\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2164,7 +2172,8 @@ const file_file_proto_rawDesc = "" +
 	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12/\n" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
-	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\"#\n" +
+	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +
+	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +

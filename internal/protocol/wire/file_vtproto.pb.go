@@ -7,10 +7,9 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
@@ -678,6 +677,18 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowTrashed {
+		i--
+		if m.AllowTrashed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RequiredGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredGeneration))
@@ -2105,6 +2116,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.RequiredGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredGeneration))
+	}
+	if m.AllowTrashed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4554,6 +4568,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 88:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowTrashed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowTrashed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

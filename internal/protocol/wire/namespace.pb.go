@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -76,6 +75,57 @@ func (Inode_Type) EnumDescriptor() ([]byte, []int) {
 	return file_namespace_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type Inode_TrashState int32
+
+const (
+	Inode_NOT_TRASHED Inode_TrashState = 0
+	// Only trash records have referred to the inode for a grace period. It is read-only and outside the quota.
+	Inode_TRASHED Inode_TrashState = 1
+	// A restore has begun to return the contents of a FILE to the quota.
+	Inode_RESTORING Inode_TrashState = 2
+)
+
+// Enum value maps for Inode_TrashState.
+var (
+	Inode_TrashState_name = map[int32]string{
+		0: "NOT_TRASHED",
+		1: "TRASHED",
+		2: "RESTORING",
+	}
+	Inode_TrashState_value = map[string]int32{
+		"NOT_TRASHED": 0,
+		"TRASHED":     1,
+		"RESTORING":   2,
+	}
+)
+
+func (x Inode_TrashState) Enum() *Inode_TrashState {
+	p := new(Inode_TrashState)
+	*p = x
+	return p
+}
+
+func (x Inode_TrashState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Inode_TrashState) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespace_proto_enumTypes[1].Descriptor()
+}
+
+func (Inode_TrashState) Type() protoreflect.EnumType {
+	return &file_namespace_proto_enumTypes[1]
+}
+
+func (x Inode_TrashState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Inode_TrashState.Descriptor instead.
+func (Inode_TrashState) EnumDescriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{0, 1}
+}
+
 // Inode is what the volume's shard knows about a file ID.
 type Inode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -98,13 +148,22 @@ type Inode struct {
 	MinContents *ContentsVersion `protobuf:"bytes,70,opt,name=min_contents,json=minContents,proto3" json:"min_contents,omitempty"`
 	// ChangeNamespaceRequest.Create.is_from_spare. Backups do not store it.
 	IsFromSpare bool `protobuf:"varint,71,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
+	// The number of trash records whose child this is.
+	TrashCount uint32           `protobuf:"varint,80,opt,name=trash_count,json=trashCount,proto3" json:"trash_count,omitempty"`
+	TrashState Inode_TrashState `protobuf:"varint,81,opt,name=trash_state,json=trashState,proto3,enum=blindfs.Inode_TrashState" json:"trash_state,omitempty"`
+	// The TrashMark.version of the last change to TRASHED or RESTORING.
+	TrashVersion uint64 `protobuf:"varint,82,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
+	// The inode's part of TrashSummary.block_count.
+	TrashBlockCount uint64 `protobuf:"varint,83,opt,name=trash_block_count,json=trashBlockCount,proto3" json:"trash_block_count,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	SubdirectoryCount uint32 `protobuf:"varint,12,opt,name=subdirectory_count,json=subdirectoryCount,proto3" json:"subdirectory_count,omitempty"`
 	// 1 after creation; increases whenever an entry is added or removed.
-	Generation    uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
-	ModifyTimeNs  int64  `protobuf:"varint,14,opt,name=modify_time_ns,json=modifyTimeNs,proto3" json:"modify_time_ns,omitempty"`
+	Generation   uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	ModifyTimeNs int64  `protobuf:"varint,14,opt,name=modify_time_ns,json=modifyTimeNs,proto3" json:"modify_time_ns,omitempty"`
+	// From feature level 3 on: the change index at which an entry was last added. Backups do not store it.
+	AdditionIndex uint64 `protobuf:"varint,84,opt,name=addition_index,json=additionIndex,proto3" json:"addition_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +275,34 @@ func (x *Inode) GetIsFromSpare() bool {
 	return false
 }
 
+func (x *Inode) GetTrashCount() uint32 {
+	if x != nil {
+		return x.TrashCount
+	}
+	return 0
+}
+
+func (x *Inode) GetTrashState() Inode_TrashState {
+	if x != nil {
+		return x.TrashState
+	}
+	return Inode_NOT_TRASHED
+}
+
+func (x *Inode) GetTrashVersion() uint64 {
+	if x != nil {
+		return x.TrashVersion
+	}
+	return 0
+}
+
+func (x *Inode) GetTrashBlockCount() uint64 {
+	if x != nil {
+		return x.TrashBlockCount
+	}
+	return 0
+}
+
 func (x *Inode) GetParent() []byte {
 	if x != nil {
 		return x.Parent
@@ -247,6 +334,13 @@ func (x *Inode) GetGeneration() uint64 {
 func (x *Inode) GetModifyTimeNs() int64 {
 	if x != nil {
 		return x.ModifyTimeNs
+	}
+	return 0
+}
+
+func (x *Inode) GetAdditionIndex() uint64 {
+	if x != nil {
+		return x.AdditionIndex
 	}
 	return 0
 }
@@ -671,7 +765,9 @@ type GetInodeRequest struct {
 	OmitState                 bool                   `protobuf:"varint,3,opt,name=omit_state,json=omitState,proto3" json:"omit_state,omitempty"`
 	IncludeExtendedAttributes bool                   `protobuf:"varint,4,opt,name=include_extended_attributes,json=includeExtendedAttributes,proto3" json:"include_extended_attributes,omitempty"`
 	// As in LookupRequest.
-	Snapshot      uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Without it, a TRASHED inode gives FileDeleted. It needs feature level 3.
+	AllowTrashed  bool `protobuf:"varint,80,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +835,13 @@ func (x *GetInodeRequest) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *GetInodeRequest) GetAllowTrashed() bool {
+	if x != nil {
+		return x.AllowTrashed
+	}
+	return false
 }
 
 // ResolveNamesRequest follows a path linearizably. A name's hash depends on the ID of its
@@ -1697,11 +1800,20 @@ type NamespaceCommand struct {
 	//	*NamespaceCommand_ReleaseSession
 	//	*NamespaceCommand_ReclaimOrphans_
 	//	*NamespaceCommand_TrimTombstones_
+	//	*NamespaceCommand_PurgeTrash
+	//	*NamespaceCommand_BeginRestore
+	//	*NamespaceCommand_SetTrashPolicy
 	Command isNamespaceCommand_Command `protobuf_oneof:"command"`
 	// With release_session, from feature level 2 on: the cluster's service time, which then measures the retention.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// With a link or rename, from feature level 2 on: one for each regular file that gets a name.
 	NamedContents []*NamedContents `protobuf:"bytes,71,rep,name=named_contents,json=namedContents,proto3" json:"named_contents,omitempty"`
+	// Set with each change from feature level 3 on. One that can remove an entry then has service_time_ns too.
+	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	// With a restore: the TrashMark.version with which the contents have returned to the quota.
+	UntrashedVersion uint64 `protobuf:"varint,84,opt,name=untrashed_version,json=untrashedVersion,proto3" json:"untrashed_version,omitempty"`
+	// With purge_trash: the number of initial shards.
+	ShardCount    uint32 `protobuf:"varint,85,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1900,33 @@ func (x *NamespaceCommand) GetTrimTombstones() *NamespaceCommand_TrimTombstones 
 	return nil
 }
 
+func (x *NamespaceCommand) GetPurgeTrash() *NamespaceCommand_TrashRecords {
+	if x != nil {
+		if x, ok := x.Command.(*NamespaceCommand_PurgeTrash); ok {
+			return x.PurgeTrash
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetBeginRestore() *NamespaceCommand_TrashRecords {
+	if x != nil {
+		if x, ok := x.Command.(*NamespaceCommand_BeginRestore); ok {
+			return x.BeginRestore
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetSetTrashPolicy() *SetTrashPolicyRequest {
+	if x != nil {
+		if x, ok := x.Command.(*NamespaceCommand_SetTrashPolicy); ok {
+			return x.SetTrashPolicy
+		}
+	}
+	return nil
+}
+
 func (x *NamespaceCommand) GetServiceTimeNs() int64 {
 	if x != nil {
 		return x.ServiceTimeNs
@@ -1800,6 +1939,27 @@ func (x *NamespaceCommand) GetNamedContents() []*NamedContents {
 		return x.NamedContents
 	}
 	return nil
+}
+
+func (x *NamespaceCommand) GetHasTrash() bool {
+	if x != nil {
+		return x.HasTrash
+	}
+	return false
+}
+
+func (x *NamespaceCommand) GetUntrashedVersion() uint64 {
+	if x != nil {
+		return x.UntrashedVersion
+	}
+	return 0
+}
+
+func (x *NamespaceCommand) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 type isNamespaceCommand_Command interface {
@@ -1827,6 +1987,19 @@ type NamespaceCommand_TrimTombstones_ struct {
 	TrimTombstones *NamespaceCommand_TrimTombstones `protobuf:"bytes,5,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
 }
 
+type NamespaceCommand_PurgeTrash struct {
+	// These need feature level 3. begin_restore has one ID.
+	PurgeTrash *NamespaceCommand_TrashRecords `protobuf:"bytes,80,opt,name=purge_trash,json=purgeTrash,proto3,oneof"`
+}
+
+type NamespaceCommand_BeginRestore struct {
+	BeginRestore *NamespaceCommand_TrashRecords `protobuf:"bytes,81,opt,name=begin_restore,json=beginRestore,proto3,oneof"`
+}
+
+type NamespaceCommand_SetTrashPolicy struct {
+	SetTrashPolicy *SetTrashPolicyRequest `protobuf:"bytes,82,opt,name=set_trash_policy,json=setTrashPolicy,proto3,oneof"`
+}
+
 func (*NamespaceCommand_Change) isNamespaceCommand_Command() {}
 
 func (*NamespaceCommand_UpdateHolds) isNamespaceCommand_Command() {}
@@ -1836,6 +2009,12 @@ func (*NamespaceCommand_ReleaseSession) isNamespaceCommand_Command() {}
 func (*NamespaceCommand_ReclaimOrphans_) isNamespaceCommand_Command() {}
 
 func (*NamespaceCommand_TrimTombstones_) isNamespaceCommand_Command() {}
+
+func (*NamespaceCommand_PurgeTrash) isNamespaceCommand_Command() {}
+
+func (*NamespaceCommand_BeginRestore) isNamespaceCommand_Command() {}
+
+func (*NamespaceCommand_SetTrashPolicy) isNamespaceCommand_Command() {}
 
 // NamedContents is read from the file's shard after the request for its new name has arrived.
 type NamedContents struct {
@@ -1900,6 +2079,320 @@ func (x *NamedContents) GetIsDamaged() bool {
 	return false
 }
 
+// TrashRecord is a directory entry that was removed or replaced.
+type TrashRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each removal in the volume, also across a recovery.
+	Id          uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Parent      []byte `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child       []byte `protobuf:"bytes,3,opt,name=child,proto3" json:"child,omitempty"`
+	SealedName  []byte `protobuf:"bytes,4,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
+	WasReplaced bool   `protobuf:"varint,5,opt,name=was_replaced,json=wasReplaced,proto3" json:"was_replaced,omitempty"`
+	// The leader's clock, the service time and the change index of the removal.
+	TimeNs        int64  `protobuf:"varint,6,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	ServiceTimeNs int64  `protobuf:"varint,7,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	ChangeIndex   uint64 `protobuf:"varint,8,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashRecord) Reset() {
+	*x = TrashRecord{}
+	mi := &file_namespace_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashRecord) ProtoMessage() {}
+
+func (x *TrashRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
+func (*TrashRecord) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TrashRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetChild() []byte {
+	if x != nil {
+		return x.Child
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetSealedName() []byte {
+	if x != nil {
+		return x.SealedName
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetWasReplaced() bool {
+	if x != nil {
+		return x.WasReplaced
+	}
+	return false
+}
+
+func (x *TrashRecord) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
+}
+
+func (x *TrashRecord) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+// TrashPolicy bounds a volume's trash. The oldest records are erased first.
+type TrashPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for the default policy; every replacement adds 1.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In service time. 0 disables the trash.
+	RetentionSeconds uint32 `protobuf:"varint,2,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	MaxRecordCount   uint64 `protobuf:"varint,3,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
+	MaxBlockCount    uint64 `protobuf:"varint,4,opt,name=max_block_count,json=maxBlockCount,proto3" json:"max_block_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TrashPolicy) Reset() {
+	*x = TrashPolicy{}
+	mi := &file_namespace_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashPolicy) ProtoMessage() {}
+
+func (x *TrashPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashPolicy.ProtoReflect.Descriptor instead.
+func (*TrashPolicy) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TrashPolicy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TrashPolicy) GetRetentionSeconds() uint32 {
+	if x != nil {
+		return x.RetentionSeconds
+	}
+	return 0
+}
+
+func (x *TrashPolicy) GetMaxRecordCount() uint64 {
+	if x != nil {
+		return x.MaxRecordCount
+	}
+	return 0
+}
+
+func (x *TrashPolicy) GetMaxBlockCount() uint64 {
+	if x != nil {
+		return x.MaxBlockCount
+	}
+	return 0
+}
+
+// TrashSummary is the stored header of a volume's trash.
+type TrashSummary struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Policy      *TrashPolicy           `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	RecordCount uint64                 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The stored blocks of the TRASHED inodes.
+	BlockCount uint64 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	LastId     uint64 `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// Lower bounds of the oldest record's ID and service time.
+	FirstId            uint64 `protobuf:"varint,5,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	FirstServiceTimeNs int64  `protobuf:"varint,6,opt,name=first_service_time_ns,json=firstServiceTimeNs,proto3" json:"first_service_time_ns,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TrashSummary) Reset() {
+	*x = TrashSummary{}
+	mi := &file_namespace_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashSummary) ProtoMessage() {}
+
+func (x *TrashSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashSummary.ProtoReflect.Descriptor instead.
+func (*TrashSummary) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TrashSummary) GetPolicy() *TrashPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *TrashSummary) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *TrashSummary) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *TrashSummary) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *TrashSummary) GetFirstId() uint64 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *TrashSummary) GetFirstServiceTimeNs() int64 {
+	if x != nil {
+		return x.FirstServiceTimeNs
+	}
+	return 0
+}
+
+// SetTrashPolicyRequest fails with Conflict unless policy is the stored one, or has its version plus 1.
+type SetTrashPolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Policy        *TrashPolicy           `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTrashPolicyRequest) Reset() {
+	*x = SetTrashPolicyRequest{}
+	mi := &file_namespace_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTrashPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTrashPolicyRequest) ProtoMessage() {}
+
+func (x *SetTrashPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTrashPolicyRequest.ProtoReflect.Descriptor instead.
+func (*SetTrashPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetTrashPolicyRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *SetTrashPolicyRequest) GetPolicy() *TrashPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 // Create makes an inode. The contents of a FILE have been committed by the same session, and are
 // deleted if the name is in use or the parent is not a directory.
 type ChangeNamespaceRequest_Create struct {
@@ -1919,7 +2412,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2424,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,17 +2491,19 @@ func (x *ChangeNamespaceRequest_Create) GetIsFromSpare() bool {
 
 // Link adds a name to an inode that is not a directory.
 type ChangeNamespaceRequest_Link struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Replace       bool                   `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Replace bool                   `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	// If not 0, the link restores this trash record, whose child may be a directory. It needs feature level 3.
+	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2515,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,6 +2552,13 @@ func (x *ChangeNamespaceRequest_Link) GetReplace() bool {
 	return false
 }
 
+func (x *ChangeNamespaceRequest_Link) GetTrashId() uint64 {
+	if x != nil {
+		return x.TrashId
+	}
+	return 0
+}
+
 type ChangeNamespaceRequest_Remove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2068,7 +2570,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2582,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2627,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2639,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,16 +2692,18 @@ func (x *ChangeNamespaceRequest_Rename) GetNoReplace() bool {
 
 // ResealName replaces the sealed name of an entry. It does nothing unless the child is the same.
 type ChangeNamespaceRequest_ResealName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// If not 0, the name is that of this trash record. It needs feature level 3 and the administrator role.
+	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2715,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,6 +2745,13 @@ func (x *ChangeNamespaceRequest_ResealName) GetValue() *EntryValue {
 	return nil
 }
 
+func (x *ChangeNamespaceRequest_ResealName) GetTrashId() uint64 {
+	if x != nil {
+		return x.TrashId
+	}
+	return 0
+}
+
 // SetAttributes fails with Conflict unless value.version is the stored version plus 1.
 type ChangeNamespaceRequest_SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2249,14 +2760,16 @@ type ChangeNamespaceRequest_SetAttributes struct {
 	// Replaces the extended attributes instead of Inode.attributes.
 	Extended bool `protobuf:"varint,3,opt,name=extended,proto3" json:"extended,omitempty"`
 	// value has the mode of its predecessor, so the change needs no ModeAnnouncement. It needs feature level 3.
-	KeepsMode     bool `protobuf:"varint,4,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
+	KeepsMode bool `protobuf:"varint,4,opt,name=keeps_mode,json=keepsMode,proto3" json:"keeps_mode,omitempty"`
+	// Allows a TRASHED inode. It needs feature level 3 and the administrator role.
+	AllowTrashed  bool `protobuf:"varint,80,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2781,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,6 +2825,13 @@ func (x *ChangeNamespaceRequest_SetAttributes) GetKeepsMode() bool {
 	return false
 }
 
+func (x *ChangeNamespaceRequest_SetAttributes) GetAllowTrashed() bool {
+	if x != nil {
+		return x.AllowTrashed
+	}
+	return false
+}
+
 type UpdateHoldsRequest_Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -2323,7 +2843,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2855,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2905,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2917,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,13 +2959,15 @@ type NamespaceCommand_TrimTombstones struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	TargetShard     uint32                 `protobuf:"varint,1,opt,name=target_shard,json=targetShard,proto3" json:"target_shard,omitempty"`
 	ThroughSequence uint64                 `protobuf:"varint,2,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// FileState.stored_block_count for the last items up to through_sequence, if one of them trashes contents.
+	BlockCounts   []uint64 `protobuf:"varint,80,rep,packed,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[30]
+	mi := &file_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2979,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[30]
+	mi := &file_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,12 +3009,72 @@ func (x *NamespaceCommand_TrimTombstones) GetThroughSequence() uint64 {
 	return 0
 }
 
+func (x *NamespaceCommand_TrimTombstones) GetBlockCounts() []uint64 {
+	if x != nil {
+		return x.BlockCounts
+	}
+	return nil
+}
+
+// TrashRecords names a batch of a volume's trash records.
+type NamespaceCommand_TrashRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceCommand_TrashRecords) Reset() {
+	*x = NamespaceCommand_TrashRecords{}
+	mi := &file_namespace_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceCommand_TrashRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceCommand_TrashRecords) ProtoMessage() {}
+
+func (x *NamespaceCommand_TrashRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceCommand_TrashRecords.ProtoReflect.Descriptor instead.
+func (*NamespaceCommand_TrashRecords) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{20, 2}
+}
+
+func (x *NamespaceCommand_TrashRecords) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *NamespaceCommand_TrashRecords) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_namespace_proto protoreflect.FileDescriptor
 
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xae\x05\n" +
+	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xbe\a\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -2508,7 +3090,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0echange_time_ns\x18\b \x01(\x03R\fchangeTimeNs\x12!\n" +
 	"\fchange_index\x18\t \x01(\x04R\vchangeIndex\x12;\n" +
 	"\fmin_contents\x18F \x01(\v2\x18.blindfs.ContentsVersionR\vminContents\x12\"\n" +
-	"\ris_from_spare\x18G \x01(\bR\visFromSpare\x12\x16\n" +
+	"\ris_from_spare\x18G \x01(\bR\visFromSpare\x12\x1f\n" +
+	"\vtrash_count\x18P \x01(\rR\n" +
+	"trashCount\x12:\n" +
+	"\vtrash_state\x18Q \x01(\x0e2\x19.blindfs.Inode.TrashStateR\n" +
+	"trashState\x12#\n" +
+	"\rtrash_version\x18R \x01(\x04R\ftrashVersion\x12*\n" +
+	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -2517,12 +3105,18 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\r \x01(\x04R\n" +
 	"generation\x12$\n" +
-	"\x0emodify_time_ns\x18\x0e \x01(\x03R\fmodifyTimeNs\"B\n" +
+	"\x0emodify_time_ns\x18\x0e \x01(\x03R\fmodifyTimeNs\x12%\n" +
+	"\x0eaddition_index\x18T \x01(\x04R\radditionIndex\"B\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +
 	"\tDIRECTORY\x10\x02\x12\v\n" +
-	"\aSPECIAL\x10\x03\"B\n" +
+	"\aSPECIAL\x10\x03\"9\n" +
+	"\n" +
+	"TrashState\x12\x0f\n" +
+	"\vNOT_TRASHED\x10\x00\x12\v\n" +
+	"\aTRASHED\x10\x01\x12\r\n" +
+	"\tRESTORING\x10\x02\"B\n" +
 	"\x0eVersionedValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"f\n" +
@@ -2555,14 +3149,15 @@ const file_namespace_proto_rawDesc = "" +
 	"\fChangedInode\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12+\n" +
-	"\x11lease_incarnation\x18\x03 \x01(\x04R\x10leaseIncarnation\"\xb8\x01\n" +
+	"\x11lease_incarnation\x18\x03 \x01(\x04R\x10leaseIncarnation\"\xdd\x01\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
 	"\n" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12>\n" +
 	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\x12\x1a\n" +
-	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\"\xdb\x01\n" +
+	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12#\n" +
+	"\rallow_trashed\x18P \x01(\bR\fallowTrashed\"\xdb\x01\n" +
 	"\x13ResolveNamesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12'\n" +
 	"\x05steps\x18\x02 \x03(\v2\x11.blindfs.EntryKeyR\x05steps\x12\x1d\n" +
@@ -2590,7 +3185,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xa3\r\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xff\r\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -2618,11 +3213,12 @@ const file_namespace_proto_rawDesc = "" +
 	"sealedName\x12\x1d\n" +
 	"\n" +
 	"hold_token\x18\x06 \x01(\x06R\tholdToken\x12\"\n" +
-	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x1ap\n" +
+	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x1a\x8b\x01\n" +
 	"\x04Link\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x18\n" +
-	"\areplace\x18\x03 \x01(\bR\areplace\x1aK\n" +
+	"\areplace\x18\x03 \x01(\bR\areplace\x12\x19\n" +
+	"\btrash_id\x18P \x01(\x04R\atrashId\x1aK\n" +
 	"\x06Remove\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x1a\x81\x02\n" +
@@ -2632,17 +3228,19 @@ const file_namespace_proto_rawDesc = "" +
 	"\x11destination_value\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x10destinationValue\x126\n" +
 	"\fsource_value\x18\x04 \x01(\v2\x13.blindfs.EntryValueR\vsourceValue\x12\x1d\n" +
 	"\n" +
-	"no_replace\x18\x05 \x01(\bR\tnoReplace\x1a\\\n" +
+	"no_replace\x18\x05 \x01(\bR\tnoReplace\x1aw\n" +
 	"\n" +
 	"ResealName\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x1a\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x19\n" +
+	"\btrash_id\x18P \x01(\x04R\atrashId\x1a\xb2\x01\n" +
 	"\rSetAttributes\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.blindfs.VersionedValueR\x05value\x12\x1a\n" +
 	"\bextended\x18\x03 \x01(\bR\bextended\x12\x1d\n" +
 	"\n" +
-	"keeps_mode\x18\x04 \x01(\bR\tkeepsModeB\b\n" +
+	"keeps_mode\x18\x04 \x01(\bR\tkeepsMode\x12#\n" +
+	"\rallow_trashed\x18P \x01(\bR\fallowTrashedB\b\n" +
 	"\x06change\"H\n" +
 	"\x12RequiredGeneration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1e\n" +
@@ -2674,29 +3272,67 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xbf\x05\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xee\b\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
 	"\x0frelease_session\x18\x03 \x01(\x04H\x00R\x0ereleaseSession\x12S\n" +
 	"\x0freclaim_orphans\x18\x04 \x01(\v2(.blindfs.NamespaceCommand.ReclaimOrphansH\x00R\x0ereclaimOrphans\x12S\n" +
-	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x12&\n" +
+	"\x0ftrim_tombstones\x18\x05 \x01(\v2(.blindfs.NamespaceCommand.TrimTombstonesH\x00R\x0etrimTombstones\x12I\n" +
+	"\vpurge_trash\x18P \x01(\v2&.blindfs.NamespaceCommand.TrashRecordsH\x00R\n" +
+	"purgeTrash\x12M\n" +
+	"\rbegin_restore\x18Q \x01(\v2&.blindfs.NamespaceCommand.TrashRecordsH\x00R\fbeginRestore\x12J\n" +
+	"\x10set_trash_policy\x18R \x01(\v2\x1e.blindfs.SetTrashPolicyRequestH\x00R\x0esetTrashPolicy\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
-	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x1a\x86\x01\n" +
+	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
+	"\thas_trash\x18S \x01(\bR\bhasTrash\x12+\n" +
+	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
+	"\vshard_count\x18U \x01(\rR\n" +
+	"shardCount\x1a\x86\x01\n" +
 	"\x0eReclaimOrphans\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12(\n" +
-	"\x10has_added_shards\x182 \x01(\bR\x0ehasAddedShards\x1a^\n" +
+	"\x10has_added_shards\x182 \x01(\bR\x0ehasAddedShards\x1a\x81\x01\n" +
 	"\x0eTrimTombstones\x12!\n" +
 	"\ftarget_shard\x18\x01 \x01(\rR\vtargetShard\x12)\n" +
-	"\x10through_sequence\x18\x02 \x01(\x04R\x0fthroughSequenceB\t\n" +
+	"\x10through_sequence\x18\x02 \x01(\x04R\x0fthroughSequence\x12!\n" +
+	"\fblock_counts\x18P \x03(\x04R\vblockCounts\x1a8\n" +
+	"\fTrashRecords\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03idsB\t\n" +
 	"\acommand\"v\n" +
 	"\rNamedContents\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x122\n" +
 	"\ahistory\x18\x02 \x01(\v2\x18.blindfs.ContentsHistoryR\ahistory\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x03 \x01(\bR\tisDamagedB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"is_damaged\x18\x03 \x01(\bR\tisDamaged\"\xf3\x01\n" +
+	"\vTrashRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x14\n" +
+	"\x05child\x18\x03 \x01(\fR\x05child\x12\x1f\n" +
+	"\vsealed_name\x18\x04 \x01(\fR\n" +
+	"sealedName\x12!\n" +
+	"\fwas_replaced\x18\x05 \x01(\bR\vwasReplaced\x12\x17\n" +
+	"\atime_ns\x18\x06 \x01(\x03R\x06timeNs\x12&\n" +
+	"\x0fservice_time_ns\x18\a \x01(\x03R\rserviceTimeNs\x12!\n" +
+	"\fchange_index\x18\b \x01(\x04R\vchangeIndex\"\xa6\x01\n" +
+	"\vTrashPolicy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
+	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12(\n" +
+	"\x10max_record_count\x18\x03 \x01(\x04R\x0emaxRecordCount\x12&\n" +
+	"\x0fmax_block_count\x18\x04 \x01(\x04R\rmaxBlockCount\"\xe7\x01\n" +
+	"\fTrashSummary\x12,\n" +
+	"\x06policy\x18\x01 \x01(\v2\x14.blindfs.TrashPolicyR\x06policy\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12\x1f\n" +
+	"\vblock_count\x18\x03 \x01(\x04R\n" +
+	"blockCount\x12\x17\n" +
+	"\alast_id\x18\x04 \x01(\x04R\x06lastId\x12\x19\n" +
+	"\bfirst_id\x18\x05 \x01(\x04R\afirstId\x121\n" +
+	"\x15first_service_time_ns\x18\x06 \x01(\x03R\x12firstServiceTimeNs\"]\n" +
+	"\x15SetTrashPolicyRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12,\n" +
+	"\x06policy\x18\x02 \x01(\v2\x14.blindfs.TrashPolicyR\x06policyB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once
@@ -2710,97 +3346,109 @@ func file_namespace_proto_rawDescGZIP() []byte {
 	return file_namespace_proto_rawDescData
 }
 
-var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
-	(*Inode)(nil),                                // 1: blindfs.Inode
-	(*VersionedValue)(nil),                       // 2: blindfs.VersionedValue
-	(*EntryKey)(nil),                             // 3: blindfs.EntryKey
-	(*EntryValue)(nil),                           // 4: blindfs.EntryValue
-	(*EntryCondition)(nil),                       // 5: blindfs.EntryCondition
-	(*InodeView)(nil),                            // 6: blindfs.InodeView
-	(*ChangedInode)(nil),                         // 7: blindfs.ChangedInode
-	(*GetInodeRequest)(nil),                      // 8: blindfs.GetInodeRequest
-	(*ResolveNamesRequest)(nil),                  // 9: blindfs.ResolveNamesRequest
-	(*ResolveNamesResponse)(nil),                 // 10: blindfs.ResolveNamesResponse
-	(*ListNameEpochsRequest)(nil),                // 11: blindfs.ListNameEpochsRequest
-	(*ListNameEpochsResponse)(nil),               // 12: blindfs.ListNameEpochsResponse
-	(*ListDirectoryRequest)(nil),                 // 13: blindfs.ListDirectoryRequest
-	(*ListDirectoryResponse)(nil),                // 14: blindfs.ListDirectoryResponse
-	(*ChangeNamespaceRequest)(nil),               // 15: blindfs.ChangeNamespaceRequest
-	(*RequiredGeneration)(nil),                   // 16: blindfs.RequiredGeneration
-	(*ReserveInodeRequest)(nil),                  // 17: blindfs.ReserveInodeRequest
-	(*NamespaceOutcome)(nil),                     // 18: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 19: blindfs.UpdateHoldsRequest
-	(*UpdateHoldsResponse)(nil),                  // 20: blindfs.UpdateHoldsResponse
-	(*NamespaceCommand)(nil),                     // 21: blindfs.NamespaceCommand
-	(*NamedContents)(nil),                        // 22: blindfs.NamedContents
-	(*ChangeNamespaceRequest_Create)(nil),        // 23: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 24: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 25: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 26: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 27: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 28: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 29: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 30: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 31: blindfs.NamespaceCommand.TrimTombstones
-	(*ContentsVersion)(nil),                      // 32: blindfs.ContentsVersion
-	(*FileState)(nil),                            // 33: blindfs.FileState
-	(*OperationID)(nil),                          // 34: blindfs.OperationID
-	(*OwnReadLeases)(nil),                        // 35: blindfs.OwnReadLeases
-	(*ContentsHistory)(nil),                      // 36: blindfs.ContentsHistory
+	(Inode_TrashState)(0),                        // 1: blindfs.Inode.TrashState
+	(*Inode)(nil),                                // 2: blindfs.Inode
+	(*VersionedValue)(nil),                       // 3: blindfs.VersionedValue
+	(*EntryKey)(nil),                             // 4: blindfs.EntryKey
+	(*EntryValue)(nil),                           // 5: blindfs.EntryValue
+	(*EntryCondition)(nil),                       // 6: blindfs.EntryCondition
+	(*InodeView)(nil),                            // 7: blindfs.InodeView
+	(*ChangedInode)(nil),                         // 8: blindfs.ChangedInode
+	(*GetInodeRequest)(nil),                      // 9: blindfs.GetInodeRequest
+	(*ResolveNamesRequest)(nil),                  // 10: blindfs.ResolveNamesRequest
+	(*ResolveNamesResponse)(nil),                 // 11: blindfs.ResolveNamesResponse
+	(*ListNameEpochsRequest)(nil),                // 12: blindfs.ListNameEpochsRequest
+	(*ListNameEpochsResponse)(nil),               // 13: blindfs.ListNameEpochsResponse
+	(*ListDirectoryRequest)(nil),                 // 14: blindfs.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),                // 15: blindfs.ListDirectoryResponse
+	(*ChangeNamespaceRequest)(nil),               // 16: blindfs.ChangeNamespaceRequest
+	(*RequiredGeneration)(nil),                   // 17: blindfs.RequiredGeneration
+	(*ReserveInodeRequest)(nil),                  // 18: blindfs.ReserveInodeRequest
+	(*NamespaceOutcome)(nil),                     // 19: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 20: blindfs.UpdateHoldsRequest
+	(*UpdateHoldsResponse)(nil),                  // 21: blindfs.UpdateHoldsResponse
+	(*NamespaceCommand)(nil),                     // 22: blindfs.NamespaceCommand
+	(*NamedContents)(nil),                        // 23: blindfs.NamedContents
+	(*TrashRecord)(nil),                          // 24: blindfs.TrashRecord
+	(*TrashPolicy)(nil),                          // 25: blindfs.TrashPolicy
+	(*TrashSummary)(nil),                         // 26: blindfs.TrashSummary
+	(*SetTrashPolicyRequest)(nil),                // 27: blindfs.SetTrashPolicyRequest
+	(*ChangeNamespaceRequest_Create)(nil),        // 28: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 29: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 30: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 31: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 32: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 33: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 34: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 35: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 36: blindfs.NamespaceCommand.TrimTombstones
+	(*NamespaceCommand_TrashRecords)(nil),        // 37: blindfs.NamespaceCommand.TrashRecords
+	(*ContentsVersion)(nil),                      // 38: blindfs.ContentsVersion
+	(*FileState)(nil),                            // 39: blindfs.FileState
+	(*OperationID)(nil),                          // 40: blindfs.OperationID
+	(*OwnReadLeases)(nil),                        // 41: blindfs.OwnReadLeases
+	(*ContentsHistory)(nil),                      // 42: blindfs.ContentsHistory
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
-	2,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
-	32, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
-	3,  // 3: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
-	1,  // 4: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	33, // 5: blindfs.InodeView.state:type_name -> blindfs.FileState
-	2,  // 6: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
-	7,  // 7: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
-	1,  // 8: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
-	3,  // 9: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
-	6,  // 10: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
-	1,  // 11: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
-	6,  // 12: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	1,  // 13: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
-	34, // 14: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	23, // 15: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	24, // 16: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	25, // 17: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	26, // 18: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	28, // 19: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	27, // 20: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
-	5,  // 21: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
-	35, // 22: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	16, // 23: blindfs.ChangeNamespaceRequest.required_generations:type_name -> blindfs.RequiredGeneration
-	6,  // 24: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	29, // 25: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	15, // 26: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	19, // 27: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	30, // 28: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	31, // 29: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	22, // 30: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
-	36, // 31: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
-	0,  // 32: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	3,  // 33: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	3,  // 34: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	4,  // 35: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	3,  // 36: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	3,  // 37: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	3,  // 38: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	4,  // 39: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	4,  // 40: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	3,  // 41: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	4,  // 42: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	2,  // 43: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	3,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
+	38, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
+	1,  // 3: blindfs.Inode.trash_state:type_name -> blindfs.Inode.TrashState
+	4,  // 4: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
+	2,  // 5: blindfs.InodeView.inode:type_name -> blindfs.Inode
+	39, // 6: blindfs.InodeView.state:type_name -> blindfs.FileState
+	3,  // 7: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
+	8,  // 8: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
+	2,  // 9: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
+	4,  // 10: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
+	7,  // 11: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
+	2,  // 12: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
+	7,  // 13: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
+	2,  // 14: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
+	40, // 15: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	28, // 16: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	29, // 17: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	30, // 18: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	31, // 19: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	33, // 20: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	32, // 21: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	6,  // 22: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
+	41, // 23: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	17, // 24: blindfs.ChangeNamespaceRequest.required_generations:type_name -> blindfs.RequiredGeneration
+	7,  // 25: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	34, // 26: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	16, // 27: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	20, // 28: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	35, // 29: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	36, // 30: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	37, // 31: blindfs.NamespaceCommand.purge_trash:type_name -> blindfs.NamespaceCommand.TrashRecords
+	37, // 32: blindfs.NamespaceCommand.begin_restore:type_name -> blindfs.NamespaceCommand.TrashRecords
+	27, // 33: blindfs.NamespaceCommand.set_trash_policy:type_name -> blindfs.SetTrashPolicyRequest
+	23, // 34: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
+	42, // 35: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	25, // 36: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
+	25, // 37: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
+	0,  // 38: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	4,  // 39: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	4,  // 40: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	5,  // 41: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	4,  // 42: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	4,  // 43: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	4,  // 44: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	5,  // 45: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	5,  // 46: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	4,  // 47: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	5,  // 48: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	3,  // 49: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -2826,14 +3474,17 @@ func file_namespace_proto_init() {
 		(*NamespaceCommand_ReleaseSession)(nil),
 		(*NamespaceCommand_ReclaimOrphans_)(nil),
 		(*NamespaceCommand_TrimTombstones_)(nil),
+		(*NamespaceCommand_PurgeTrash)(nil),
+		(*NamespaceCommand_BeginRestore)(nil),
+		(*NamespaceCommand_SetTrashPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -52,7 +51,10 @@ type FileRecord struct {
 	// A repair has found that the contents lack Inode.min_contents. They can then only be deleted.
 	Incomplete bool `protobuf:"varint,73,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The highest ModeAnnouncement.attribute_version.
-	ModeVersion   uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	ModeVersion uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// The newest TrashMark.
+	IsTrashed     bool   `protobuf:"varint,80,opt,name=is_trashed,json=isTrashed,proto3" json:"is_trashed,omitempty"`
+	TrashVersion  uint64 `protobuf:"varint,81,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,20 @@ func (x *FileRecord) GetIncomplete() bool {
 func (x *FileRecord) GetModeVersion() uint64 {
 	if x != nil {
 		return x.ModeVersion
+	}
+	return 0
+}
+
+func (x *FileRecord) GetIsTrashed() bool {
+	if x != nil {
+		return x.IsTrashed
+	}
+	return false
+}
+
+func (x *FileRecord) GetTrashVersion() uint64 {
+	if x != nil {
+		return x.TrashVersion
 	}
 	return 0
 }
@@ -558,8 +574,10 @@ type DeleteFilesCommand struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	SourceShard uint32                 `protobuf:"varint,1,opt,name=source_shard,json=sourceShard,proto3" json:"source_shard,omitempty"`
 	// The sequence of the last tombstone.
-	Cursor        uint64   `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	FileKeys      [][]byte `protobuf:"bytes,3,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	Cursor   uint64   `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	FileKeys [][]byte `protobuf:"bytes,3,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
+	// Empty, or one for each file key. A file whose version is not 0 is trashed instead. It needs feature level 3.
+	TrashVersions []uint64 `protobuf:"varint,80,rep,packed,name=trash_versions,json=trashVersions,proto3" json:"trash_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +629,13 @@ func (x *DeleteFilesCommand) GetCursor() uint64 {
 func (x *DeleteFilesCommand) GetFileKeys() [][]byte {
 	if x != nil {
 		return x.FileKeys
+	}
+	return nil
+}
+
+func (x *DeleteFilesCommand) GetTrashVersions() []uint64 {
+	if x != nil {
+		return x.TrashVersions
 	}
 	return nil
 }
@@ -793,12 +818,136 @@ func (x *TrimFeedCommand) GetRecordCount() uint32 {
 	return 0
 }
 
+// TrashMark makes contents read-only and takes them out of the quota, or reverses that. It needs feature level 3.
+type TrashMark struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileKey   []byte                 `protobuf:"bytes,1,opt,name=file_key,json=fileKey,proto3" json:"file_key,omitempty"`
+	IsTrashed bool                   `protobuf:"varint,2,opt,name=is_trashed,json=isTrashed,proto3" json:"is_trashed,omitempty"`
+	// The mark with the highest version holds. Of two with the same version, the one without is_trashed does.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashMark) Reset() {
+	*x = TrashMark{}
+	mi := &file_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashMark) ProtoMessage() {}
+
+func (x *TrashMark) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashMark.ProtoReflect.Descriptor instead.
+func (*TrashMark) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TrashMark) GetFileKey() []byte {
+	if x != nil {
+		return x.FileKey
+	}
+	return nil
+}
+
+func (x *TrashMark) GetIsTrashed() bool {
+	if x != nil {
+		return x.IsTrashed
+	}
+	return false
+}
+
+func (x *TrashMark) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// MarkTrashCommand applies a mark.
+type MarkTrashCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mark  *TrashMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// As in LimitedCommitCommand. Without share_version there is no limit.
+	ShardLimitBlocks uint64  `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
+	ShareVersion     *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MarkTrashCommand) Reset() {
+	*x = MarkTrashCommand{}
+	mi := &file_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkTrashCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkTrashCommand) ProtoMessage() {}
+
+func (x *MarkTrashCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkTrashCommand.ProtoReflect.Descriptor instead.
+func (*MarkTrashCommand) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MarkTrashCommand) GetMark() *TrashMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *MarkTrashCommand) GetShardLimitBlocks() uint64 {
+	if x != nil {
+		return x.ShardLimitBlocks
+	}
+	return 0
+}
+
+func (x *MarkTrashCommand) GetShareVersion() uint64 {
+	if x != nil && x.ShareVersion != nil {
+		return *x.ShareVersion
+	}
+	return 0
+}
+
 var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xd2\x04\n" +
+	"file.proto\"\x96\x05\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -817,7 +966,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18I \x01(\bR\n" +
 	"incomplete\x12!\n" +
-	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\";\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\x12\x1d\n" +
+	"\n" +
+	"is_trashed\x18P \x01(\bR\tisTrashed\x12#\n" +
+	"\rtrash_version\x18Q \x01(\x04R\ftrashVersion\";\n" +
 	"\x0fGenerationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +
@@ -845,11 +997,12 @@ const file_shard_proto_rawDesc = "" +
 	"\rrelease_limit\x18\x1e \x01(\x04R\freleaseLimit\"W\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12!\n" +
-	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"l\n" +
+	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"\x93\x01\n" +
 	"\x12DeleteFilesCommand\x12!\n" +
 	"\fsource_shard\x18\x01 \x01(\rR\vsourceShard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +
-	"\tfile_keys\x18\x03 \x03(\fR\bfileKeys\"\xa2\x01\n" +
+	"\tfile_keys\x18\x03 \x03(\fR\bfileKeys\x12%\n" +
+	"\x0etrash_versions\x18P \x03(\x04R\rtrashVersions\"\xa2\x01\n" +
 	"\x13CleanSessionCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12)\n" +
 	"\x04pins\x18\x02 \x03(\v2\x15.blindfs.UnpinRequestR\x04pins\x12\x16\n" +
@@ -860,7 +1013,17 @@ const file_shard_proto_rawDesc = "" +
 	"\tfile_keys\x18\x01 \x03(\fR\bfileKeys\"[\n" +
 	"\x0fTrimFeedCommand\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12!\n" +
-	"\frecord_count\x18\x02 \x01(\rR\vrecordCountB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\frecord_count\x18\x02 \x01(\rR\vrecordCount\"_\n" +
+	"\tTrashMark\x12\x19\n" +
+	"\bfile_key\x18\x01 \x01(\fR\afileKey\x12\x1d\n" +
+	"\n" +
+	"is_trashed\x18\x02 \x01(\bR\tisTrashed\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa4\x01\n" +
+	"\x10MarkTrashCommand\x12&\n" +
+	"\x04mark\x18\x01 \x01(\v2\x12.blindfs.TrashMarkR\x04mark\x12,\n" +
+	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocks\x12(\n" +
+	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01B\x10\n" +
+	"\x0e_share_versionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -874,7 +1037,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_shard_proto_goTypes = []any{
 	(*FileRecord)(nil),            // 0: blindfs.FileRecord
 	(*GenerationRange)(nil),       // 1: blindfs.GenerationRange
@@ -887,21 +1050,24 @@ var file_shard_proto_goTypes = []any{
 	(*CleanSessionCommand)(nil),   // 8: blindfs.CleanSessionCommand
 	(*SweepCommand)(nil),          // 9: blindfs.SweepCommand
 	(*TrimFeedCommand)(nil),       // 10: blindfs.TrimFeedCommand
-	(*FileState)(nil),             // 11: blindfs.FileState
-	(*UnpinRequest)(nil),          // 12: blindfs.UnpinRequest
+	(*TrashMark)(nil),             // 11: blindfs.TrashMark
+	(*MarkTrashCommand)(nil),      // 12: blindfs.MarkTrashCommand
+	(*FileState)(nil),             // 13: blindfs.FileState
+	(*UnpinRequest)(nil),          // 14: blindfs.UnpinRequest
 }
 var file_shard_proto_depIdxs = []int32{
-	11, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
+	13, // 0: blindfs.FileRecord.state:type_name -> blindfs.FileState
 	4,  // 1: blindfs.FileRecord.range_tombstones:type_name -> blindfs.RangeTombstone
 	1,  // 2: blindfs.FileRecord.skipped_generations:type_name -> blindfs.GenerationRange
 	2,  // 3: blindfs.ContentsHistory.current:type_name -> blindfs.ContentsVersion
 	1,  // 4: blindfs.ContentsHistory.skipped_generations:type_name -> blindfs.GenerationRange
-	12, // 5: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	14, // 5: blindfs.CleanSessionCommand.pins:type_name -> blindfs.UnpinRequest
+	11, // 6: blindfs.MarkTrashCommand.mark:type_name -> blindfs.TrashMark
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -910,13 +1076,14 @@ func file_shard_proto_init() {
 		return
 	}
 	file_file_proto_init()
+	file_shard_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -242,6 +242,15 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch", SnapshotName: "latest", BaseName: "base"}, io.Discard))
 	mustSucceed(session.CallCluster(ctx, administrator.Client, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
 	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: stored.Id, LimitBlocks: 1 << 40}))
+	for _, name := range []string{"restored", "purged", "trashed"} {
+		mustSucceed(volume.Create(ctx, format.RootID, name, namespace.NewInode{}))
+		require.NoError(t, volume.Unlink(ctx, format.RootID, name))
+	}
+	records, err := volume.ListTrash(ctx, 0, 1<<40)
+	require.NoError(t, err)
+	require.NoError(t, volume.RestoreTrashRecord(ctx, records[len(records)-3], format.RootID, "restored"))
+	require.NoError(t, volume.PurgeTrashRecords(ctx, []uint64{records[len(records)-2].ID}))
+	require.NoError(t, volume.SetTrashPolicy(ctx, &wire.TrashPolicy{RetentionSeconds: 3600, MaxRecordCount: 100, MaxBlockCount: 100}))
 
 	// The hold is on another volume, because it would protect the first from DeleteVolume.
 	require.NoError(t, administrator.CreateVolume(ctx, "held"))

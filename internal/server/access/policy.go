@@ -209,8 +209,13 @@ func listRules() []rule {
 			return RequireRole(writer, r.Volume).WithSession(r.Queued.GetOperation().GetSession()).WithSealed(r.Queued.GetSealedOperation())
 		}),
 		newRule(wire.ChangeNamespace, func(r *wire.ChangeNamespaceRequest) Requirement {
-			return RequireRole(writer, r.Volume).WithSession(r.Operation.GetSession()).WithKeyEpoch(r.KeyEpoch)
+			role := getWriterRole(r.GetSetAttributes().GetAllowTrashed() || r.GetResealName().GetTrashId() != 0)
+			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithKeyEpoch(r.KeyEpoch)
 		}),
+
+		newRoleRule(wire.ListTrash, reader),
+		newRoleRule(wire.PurgeTrash, admin),
+		newRoleRule(wire.SetTrashPolicy, admin),
 
 		newRoleRule(wire.CreateInvitation, admin),
 		newRevocationRule(wire.ListInvitations),
@@ -260,10 +265,18 @@ func getPutRequirement(request *wire.PutRequest) Requirement {
 // getCommitRequirement returns the requirement of a commit. The sessions of its combined operations
 // belong to other writers; the file's queue checks that they were granted to this one.
 func getCommitRequirement(request *wire.CommitRequest) Requirement {
-	requirement := RequireRole(wire.Role_WRITER, request.Volume).WithSession(request.Operation.GetSession())
+	requirement := RequireRole(getWriterRole(request.AllowTrashed), request.Volume).WithSession(request.Operation.GetSession())
 	requirement.NewestKeyEpoch = Requirement{}.WithSealed(request.Edge.GetSealedLength()).NewestKeyEpoch
 	for _, extent := range request.Extents {
 		requirement = requirement.WithKeyEpoch(extent.GetKeyEpoch())
 	}
 	return requirement
+}
+
+// getWriterRole keeps a writer from resealing the trash, because no server can tell a reseal from an erasure.
+func getWriterRole(changesTrash bool) wire.Role {
+	if changesTrash {
+		return wire.Role_ADMIN
+	}
+	return wire.Role_WRITER
 }

@@ -23,9 +23,9 @@ func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply fun
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
-	if err == nil && (request.AllowOwnChanges || request.AttributeVersion != 0) && !s.features.HasLevel(format.FeatureLevel3) {
+	if err == nil && (request.AllowOwnChanges || request.AllowTrashed || request.AttributeVersion != 0) && !s.features.HasLevel(format.FeatureLevel3) {
 		// The client has seen the level before this server's replica has, and sends the request again.
-		err = errcode.New(errcode.Unavailable, "allow_own_changes and attribute_version need feature level %d", format.FeatureLevel3)
+		err = errcode.New(errcode.Unavailable, "allow_own_changes, allow_trashed and attribute_version need feature level %d", format.FeatureLevel3)
 	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()

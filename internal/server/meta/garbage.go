@@ -11,15 +11,15 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 )
 
-// handleDeliverTombstones deletes files that a namespace has unlinked, except those of an earlier delivery.
-func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, delivery *wire.TombstoneDelivery) (*wire.Empty, error) {
+// handleDeliverTombstones deletes or trashes files that a namespace has unlinked, except those of an earlier delivery.
+func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, delivery *wire.TombstoneDelivery) (*wire.TombstoneDeliveryResponse, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
 	command := delivery.Command
 	keys, err := content.ParseFileKeys(command.GetFileKeys())
 	if err != nil || len(keys) == 0 {
-		return &wire.Empty{}, err
+		return &wire.TombstoneDeliveryResponse{}, err
 	}
 	target, err := s.parseShard(ctx, delivery.Shard)
 	if err != nil {
@@ -29,11 +29,24 @@ func (s *Server) handleDeliverTombstones(ctx context.Context, caller rpc.Peer, d
 		return nil, err
 	}
 	cursor, err := readLocal(target.group, func(reader kv.Reader) uint64 { return content.GetTombstoneCursor(reader, command.SourceShard) })
+	hasMarks := len(command.TrashVersions) == len(keys)
 	if err == nil && cursor < command.Cursor {
 		command.FileKeys = command.FileKeys[len(keys)-int(min(command.Cursor-cursor, uint64(len(keys)))):]
+		if hasMarks {
+			command.TrashVersions = command.TrashVersions[len(keys)-len(command.FileKeys):]
+		}
 		_, err = proposeCommand[wire.Empty](ctx, target, kindDeleteFiles, command)
 	}
-	return &wire.Empty{}, err
+	if err != nil || !hasMarks {
+		return &wire.TombstoneDeliveryResponse{}, err
+	}
+	return readLocal(target.group, func(reader kv.Reader) *wire.TombstoneDeliveryResponse {
+		response := &wire.TombstoneDeliveryResponse{}
+		for _, key := range keys {
+			response.BlockCounts = append(response.BlockCounts, content.GetState(reader, key).GetStoredBlockCount())
+		}
+		return response
+	})
 }
 
 // sweepFiles gives the next few files a step each, in rotation, so that a huge one delays no other.

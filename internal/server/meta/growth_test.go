@@ -134,6 +134,7 @@ func TestAddedShardsAreCheckedRepairedAndCollected(t *testing.T) {
 		for index := range fileCount {
 			require.NoError(t, volume.Unlink(t.Context(), format.RootID, fmt.Sprint(index)))
 		}
+		require.NoError(t, volume.EmptyTrash(t.Context()))
 		o.waitForStatus(func(status *wire.ClusterStatus) bool { return status.StoredBytes == 0 })
 	})
 }

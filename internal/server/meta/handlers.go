@@ -35,6 +35,7 @@ func (s *Server) registerHandlers() {
 	wire.FindSessionRecords.Handle(s.rpcServer, s.handleFindSessionRecords)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
 	wire.AnnounceMode.Handle(s.rpcServer, s.handleAnnounceMode)
+	wire.UntrashContents.Handle(s.rpcServer, s.handleUntrashContents)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.RaiseQuotaShare.Handle(s.rpcServer, s.handleRaiseQuotaShare)
 	wire.FenceQuotaShare.Handle(s.rpcServer, s.handleFenceQuotaShare)

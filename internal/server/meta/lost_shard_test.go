@@ -84,6 +84,7 @@ func TestRecoveryLosesAddedShards(t *testing.T) {
 						s.removeFile(name)
 					}
 				}
+				require.NoError(t, s.volume.EmptyTrash(t.Context()))
 				requireOnlyFilesStored()
 			})
 		})

@@ -40,6 +40,7 @@ const (
 	kindAcquireReadLeases commandKind = 0x34 // wire.AcquireReadLeasesRequest
 	kindRevokeReadLeases  commandKind = 0x35 // wire.RevokeReadLeasesCommand
 	kindAnnounceMode      commandKind = 0x36 // wire.ModeAnnouncement
+	kindMarkTrash         commandKind = 0x37 // wire.MarkTrashCommand
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
 
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
@@ -117,6 +118,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return nil
 	case kindAnnounceMode:
 		return applyMessage(payload, batch.AnnounceMode)
+	case kindMarkTrash:
+		return applyMessage(payload, batch.MarkTrash)
 	case kindRepair:
 		return applyMessage(payload, batch.Repair)
 	case kindPin:

@@ -51,6 +51,7 @@ func (s *shard) readLocalFacts(query *wire.ShardQuery) (facts *wire.ShardFacts, 
 func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, error) {
 	facts := &wire.ShardFacts{
 		AccessVersion: content.FenceCursor.Get(reader), PlacementEpoch: content.GetFenceEpoch(reader), SessionsVersion: session.GetVersion(reader),
+		TrashBlocks:    namespace.GetTrashBlocks(reader),
 		SessionExpired: query.Session != 0 && session.IsExpired(reader, query.Session),
 	}
 	for _, volume := range query.UsageVolumes {
@@ -65,6 +66,7 @@ func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, erro
 	keys, err := content.ParseFileKeys(query.InodeKeys)
 	for _, key := range keys {
 		inode := namespace.FindInode(reader, key.Volume, key.File)
+		facts.TrashMarks = append(facts.TrashMarks, &wire.TrashMark{IsTrashed: inode.GetTrashState() == wire.Inode_TRASHED, Version: inode.GetTrashVersion()})
 		facts.HasInode = append(facts.HasInode, inode != nil)
 		facts.MinContents = append(facts.MinContents, cmp.Or(inode.GetMinContents(), &wire.ContentsVersion{}))
 	}

@@ -116,17 +116,18 @@ func (l *shardLeader) repairVolume(ctx context.Context, volume format.VolumeID, 
 func (l *shardLeader) repairFiles(ctx context.Context) error {
 	for last := (content.FileKey{}); ; {
 		var isSettled []bool
+		var marks []*wire.TrashMark
 		keys, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey {
 			keys := content.ListVolumeFiles(reader, last, repairPageFiles)
 			for _, key := range keys {
-				isSettled = append(isSettled, content.IsSettled(reader, key))
+				isSettled, marks = append(isSettled, content.IsSettled(reader, key)), append(marks, content.GetTrashMark(reader, key))
 			}
 			return keys
 		})
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		if err := l.repairFilePage(ctx, keys, isSettled); err != nil {
+		if err := l.repairFilePage(ctx, keys, isSettled, marks); err != nil {
 			return err
 		}
 		last = keys[len(keys)-1]
@@ -135,7 +136,7 @@ func (l *shardLeader) repairFiles(ctx context.Context) error {
 
 // repairFilePage deletes the contents whose inode, or whose deletion, was lost. No inode appears for a settled file. It
 // marks those that lack the version of their inode. It skips an unpublished volume, whose restore adds what is missing.
-func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey, isSettled []bool) error {
+func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey, isSettled []bool, marks []*wire.TrashMark) error {
 	if facts, err := l.readVolumeFacts(ctx, keys[0].Volume); err != nil || facts.KeyEpoch == 0 {
 		return err
 	}
@@ -159,6 +160,11 @@ func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey
 		}
 		return nil
 	})
+	for index, required := range facts.TrashMarks {
+		if err == nil && facts.HasInode[index] {
+			err = l.repairTrashMark(ctx, marks[index], required)
+		}
+	}
 	for page := range slices.Chunk(incomplete, maxStepFiles) {
 		err = cmp.Or(err, l.proposeStep(ctx, kindRepair, &wire.RepairCommand{IncompleteFileKeys: page}))
 	}

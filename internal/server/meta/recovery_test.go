@@ -360,6 +360,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 	}
 	require.NoError(s, useAsMember())
 	s.deleteSnapshots(s.volume, "old")
+	require.NoError(s, s.volume.EmptyTrash(s.Context()))
 	time.Sleep(time.Minute)
 	require.Zero(s, s.runFsck().UnreadableBlockCount)
 	s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
@@ -385,6 +386,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 	for name := range maps.Clone(s.files) {
 		s.removeFile(name)
 	}
+	require.NoError(s, s.volume.EmptyTrash(s.Context()))
 	require.NoError(s, s.admin.DeleteVolume(s.Context(), otherVolumeName))
 	s.waitForStatus("nothing is stored", func(status *wire.ClusterStatus) bool { return status.Healthy && status.StoredBytes == 0 })
 }

@@ -233,6 +233,7 @@ func (s *Server) registerServices() {
 		IssueCertificate:    config.Credentials.IssueMember,
 		FindSessionRecords:  s.findSessionRecords,
 		IsAccessApplied:     s.isAccessApplied,
+		CountTrashBlocks:    s.countTrashBlocks,
 		CountSnapshotBlocks: s.countSnapshotBlocks,
 		RecordMetaName:      s.recordMetaName,
 		WallClock:           config.WallClock,

@@ -65,6 +65,8 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		DiskStalled:   s.stalls.isStalled.Load(),
 		FeatureLevel:  format.CurrentFeatureLevel,
 		Inventory:     s.store.ListGroups(),
+
+		AwaitsTrashEviction: s.awaitsTrashEviction.Swap(false),
 	}
 	if current := s.assignment.Load(); current != nil {
 		request.PlacementEpoch = current.Epoch
@@ -90,6 +92,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
 	}
 	s.publishClusterID()
+	s.hasTrash.Store(response.HasTrash)
 	if response.Placement == nil {
 		return nil
 	}

@@ -116,7 +116,7 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 }
 
 // convertShortage replaces NoSpace by Overloaded, which clients retry with backoff, if compaction and the delayed
-// deletions will make room for the put.
+// deletions will make room for the put, or an eviction from the trash may.
 func (s *Server) convertShortage(err error) error {
 	shortage, ok := errors.AsType[*fragment.InsufficientSpaceError](err)
 	if !ok {
@@ -124,6 +124,10 @@ func (s *Server) convertShortage(err error) error {
 	}
 	if shortage.MissingBytes <= s.deletions.byteCount.Load() {
 		return errcode.New(errcode.Overloaded, "storage server %q has no space until it has freed its garbage", s.config.Name)
+	}
+	if s.hasTrash.Load() {
+		s.awaitsTrashEviction.Store(true)
+		return errcode.New(errcode.Overloaded, "storage server %q has no space until files are evicted from the trash", s.config.Name)
 	}
 	s.hasRefusedPut.Store(true)
 	return err

@@ -84,6 +84,8 @@ type Server struct {
 	listedGroupCount atomic.Uint64
 	// hasRefusedPut is set if a put has failed with NoSpace since the last pass of resolveOrphans.
 	hasRefusedPut atomic.Bool
+	// hasTrash and awaitsTrashEviction are the fields of the last heartbeat's response and of the next heartbeat.
+	hasTrash, awaitsTrashEviction atomic.Bool
 
 	activePuts    atomic.Int64
 	stalls        stallDetector

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/fsck"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -70,7 +72,7 @@ func (s *simulation) checkStoredBlocks() {
 	require.Empty(s.t, report.UnderReplicated)
 }
 
-// checkNoOrphans deletes every file, after which the storage servers must free everything.
+// checkNoOrphans deletes every file and empties the trash, after which the storage servers must free everything.
 func (s *simulation) checkNoOrphans() {
 	ctx := s.t.Context()
 	entries, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
@@ -79,6 +81,9 @@ func (s *simulation) checkNoOrphans() {
 		require.NoError(s.t, s.volume.Unlink(ctx, format.RootID, entry.Name))
 	}
 	waitUntil(s.t, recoveryTimeout, "the storage servers are empty", func(ctx context.Context) error {
+		if err := s.volume.EmptyTrash(ctx); err != nil && !errors.Is(err, errcode.UnsupportedVersion) {
+			return err
+		}
 		status, err := getStatus(ctx, s.meta)
 		if err == nil && (!status.Healthy || status.StoredBytes+status.GarbageBytes > 0) {
 			err = fmt.Errorf("%d bytes are stored and %d are garbage: %v", status.StoredBytes, status.GarbageBytes, status.Nodes)

@@ -31,6 +31,8 @@ type heartbeat struct {
 	featureLevel  uint32
 	restarts      restartHistory
 	inventory     []uint32
+
+	awaitsTrashEviction bool
 }
 
 func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
@@ -49,7 +51,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 	if err != nil {
 		return nil, err
 	}
-	response := &wire.HeartbeatResponse{ClusterId: placementMap.ClusterId, ShardCount: s.config.ShardCount}
+	response := &wire.HeartbeatResponse{ClusterId: placementMap.ClusterId, ShardCount: s.config.ShardCount, HasTrash: placementMap.MetaFeatureLevel >= format.FeatureLevel3 && !s.isTrashEmpty.Load()}
 	if request.ClusterId != 0 && request.ClusterId != placementMap.ClusterId {
 		// The server is not registered, and stops when it sees the cluster ID.
 		return response, nil
@@ -69,7 +71,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		return nil, errcode.New(errcode.TooLarge, "heartbeat reports %d groups, limit %d", count, len(placementMap.Groups))
 	}
 	record := heartbeat{address: request.Address, failureDomain: failureDomain, usage: request.Usage, featureLevel: request.FeatureLevel,
-		inventory: request.Inventory, moves: map[uint32]*wire.MoveReport{}}
+		inventory: request.Inventory, awaitsTrashEviction: request.AwaitsTrashEviction, moves: map[uint32]*wire.MoveReport{}}
 	for _, move := range request.Moves {
 		record.moves[move.Group] = move
 	}

@@ -90,6 +90,8 @@ type Config struct {
 	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error)
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
 	CountSnapshotBlocks func(ctx context.Context, volume uint64) (uint64, error)
+	// CountTrashBlocks returns the number of blocks that erasing the trash of all volumes would free.
+	CountTrashBlocks func(ctx context.Context) uint64
 	// RecordMetaName, unless it is nil, makes a majority of the storage servers record an added metadata server.
 	RecordMetaName func(ctx context.Context, name string) error
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
@@ -102,6 +104,9 @@ type Config struct {
 func (config *Config) setDefaults() {
 	if config.CountSnapshotBlocks == nil {
 		config.CountSnapshotBlocks = func(context.Context, uint64) (uint64, error) { return 0, nil }
+	}
+	if config.CountTrashBlocks == nil {
+		config.CountTrashBlocks = func(context.Context) uint64 { return 0 }
 	}
 	if config.WallClock == nil {
 		config.WallClock = time.Now
@@ -123,6 +128,9 @@ type service struct {
 	leader       atomic.Pointer[leader]            // nil unless this server leads the group
 	placementMap atomic.Pointer[wire.PlacementMap] // the map decoded last; immutable
 	namedEpoch   atomic.Uint64                     // the epoch of the map whose server names the pool has
+
+	// isTrashEmpty is set while this server leads, and has seen no blocks in any trash for trashReleaseDelay.
+	isTrashEmpty atomic.Bool
 
 	features      *FeatureGate
 	creationLocks [creationLockCount]chan struct{}
@@ -179,7 +187,9 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ReleaseHold.HandleMutation(server, s.handleReleaseHold)
 	wire.SetSnapshotSchedule.HandleMutation(server, s.handleSetSnapshotSchedule)
 	wire.EndDeletion.HandleMutation(server, s.handleEndDeletion)
+	wire.RecordTrashAudit.Handle(server, s.handleRecordTrashAudit)
 	s.group.RunAsLeader(s.runLeader)
+	s.group.RunAsLeader(s.runTrashEviction)
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&purger{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })

@@ -146,6 +146,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
 	case command.RecordAdministrator != "":
 		tx.Set(encodeAdministratorKey(command.RecordAdministrator), nil)
+	case command.RecordTrashAudit != nil:
+		audited.recordTrash(command.RecordTrashAudit)
 	case command.RecordServiceTime:
 	default:
 		result.err = errcode.New(errcode.UnsupportedVersion, "cluster command of %d bytes has no known field", len(encoded))

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -103,7 +104,8 @@ func (s *service) handleGetCapacity(ctx context.Context, peer rpc.Peer, request 
 			bytesPerGroup = min(bytesPerGroup, availableBytes/uint64(node.GroupCount))
 		}
 	}
-	return &wire.StorageUsage{CapacityBytes: usedBytes + bytesPerGroup*groupCount, DiskBytes: usedBytes}, err
+	trashBytes := s.config.CountTrashBlocks(ctx) * placement.ReplicaCount * format.SealedBlockSize // Puts can take it.
+	return &wire.StorageUsage{CapacityBytes: usedBytes + bytesPerGroup*groupCount, DiskBytes: usedBytes - min(usedBytes, trashBytes)}, err
 }
 
 func getAvailableBytes(usage *wire.StorageUsage) uint64 {

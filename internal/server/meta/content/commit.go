@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -82,7 +83,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 // openForCommit checks that the file exists or, for a creation, starts it at generation 0.
 func (e *editor) openForCommit(request *wire.CommitRequest) error {
 	if !request.Create {
-		return e.checkComplete()
+		return cmp.Or(e.checkComplete(), e.checkNotTrashed(request))
 	}
 	if e.record.State != nil {
 		return errcode.New(errcode.Exists, "file ID %s is in use", e.key.File)

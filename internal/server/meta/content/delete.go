@@ -14,6 +14,8 @@ type Tombstone struct {
 	// Sequence increases with each tombstone of the namespace's shard.
 	Sequence uint64
 	Key      FileKey
+	// TrashVersion, unless it is 0, orders a wire.TrashMark instead.
+	TrashVersion uint64
 }
 
 // GetTombstoneCursor returns the sequence through which this shard has applied the tombstones of
@@ -31,8 +33,12 @@ func (b *Batch) DeleteFiles(command *wire.DeleteFilesCommand) error {
 	if err := b.checkDeletable(keys); err != nil {
 		return err
 	}
-	for _, key := range keys {
-		b.deleteFile(key)
+	for index, key := range keys {
+		if index >= len(command.TrashVersions) || command.TrashVersions[index] == 0 {
+			b.deleteFile(key)
+		} else if err := b.MarkTrash(&wire.MarkTrashCommand{Mark: &wire.TrashMark{FileKey: key.Encode(), IsTrashed: true, Version: command.TrashVersions[index]}}); err != nil {
+			return err
+		}
 	}
 	if command.Cursor > GetTombstoneCursor(b.tx, command.SourceShard) {
 		b.tx.Set(makeIntegerKey(prefixTombstoneCursor, uint64(command.SourceShard)), binary.BigEndian.AppendUint64(nil, command.Cursor))

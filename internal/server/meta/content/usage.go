@@ -34,10 +34,13 @@ func GetUsedBlocks(reader kv.Reader, volume format.VolumeID) uint64 {
 
 // recordResize must precede every change of the file's block count. A deleted file has 0.
 func (e *editor) recordResize(blockCount uint64) {
-	previous := e.record.State.GetBlockCount()
-	if blockCount == previous {
-		return
+	if previous := e.record.State.GetBlockCount(); blockCount != previous && !e.record.IsTrashed {
+		e.changeUsage(previous, blockCount)
 	}
+}
+
+// changeUsage replaces previous with blockCount in the usage of the file's volume.
+func (e *editor) changeUsage(previous, blockCount uint64) {
 	used, key := loadUsage(e.reader, e.key.Volume), makeIntegerKey(prefixUsage, uint64(e.key.Volume))
 	sum, carry := bits.Add64(used.low, blockCount, 0)
 	low, borrow := bits.Sub64(sum, previous, 0)
@@ -71,12 +74,16 @@ func (e *editor) checkQuota(edge *wire.EdgeChange) error {
 	if command == nil || edge.GetBlockCount() <= current {
 		return nil
 	}
-	used := GetUsedBlocks(e.reader, e.key.Volume)
-	growth, available := edge.BlockCount-current, command.ShardLimitBlocks-min(command.ShardLimitBlocks, used)
+	growth, limit := edge.BlockCount-current, command.ShardLimitBlocks
 	if command.ShareVersion == nil {
-		return CheckGrowth(growth, available)
+		return CheckGrowth(growth, limit-min(limit, GetUsedBlocks(e.reader, e.key.Volume)))
 	}
-	if minVersion := getMinShareVersion(e.reader, uint64(e.key.Volume)); growth > available || *command.ShareVersion < minVersion {
+	return e.checkShare(growth, limit, *command.ShareVersion)
+}
+
+func (e *editor) checkShare(growth, share, shareVersion uint64) error {
+	used := GetUsedBlocks(e.reader, e.key.Volume)
+	if minVersion := getMinShareVersion(e.reader, uint64(e.key.Volume)); growth > share-min(share, used) || shareVersion < minVersion {
 		return &ShareError{&wire.QuotaShareRequest{Volume: uint64(e.key.Volume), Shard: e.batch.shard.Index, UsedBlocks: used, GrowthBlocks: growth, MinVersion: minVersion}}
 	}
 	return nil

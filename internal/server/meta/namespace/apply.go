@@ -27,6 +27,8 @@ type result struct {
 	changedInodes []*wire.ChangedInode
 	// minSequence is wire.UpdateHoldsResponse.MinSequence.
 	minSequence uint64
+	// mark is the result of beginRestore.
+	mark *wire.TrashMark
 }
 
 func encodeCommand(command *wire.NamespaceCommand) []byte {
@@ -41,23 +43,34 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
 	}
 	tx = &preservingWriter{Writer: tx}
-	now, namedContents := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}, command.NamedContents
+	now := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}
+	if command.GetChange() != nil {
+		return applyChange(tx, entry, &command)
+	}
+	openTree := func(volume uint64) treeWriter {
+		return newTreeWriter(tx, format.VolumeID(volume), entry).withCommand(&command)
+	}
 	switch command := command.Command.(type) {
-	case *wire.NamespaceCommand_Change:
-		return applyChange(tx, entry, command.Change, namedContents)
+	case *wire.NamespaceCommand_PurgeTrash:
+		return result{err: openTree(command.PurgeTrash.GetVolume()).purgeTrash(command.PurgeTrash.GetIds())}
+	case *wire.NamespaceCommand_BeginRestore:
+		return result{mark: openTree(command.BeginRestore.GetVolume()).beginRestore(command.BeginRestore.GetIds())}
+	case *wire.NamespaceCommand_SetTrashPolicy:
+		return result{err: openTree(command.SetTrashPolicy.GetVolume()).setTrashPolicy(command.SetTrashPolicy.GetPolicy())}
 	case *wire.NamespaceCommand_UpdateHolds:
 		return updateHolds(tx, command.UpdateHolds)
 	case *wire.NamespaceCommand_ReleaseSession:
 		return result{more: releaseSessionHolds(tx, command.ReleaseSession, now)}
 	case *wire.NamespaceCommand_ReclaimOrphans_:
-		return reclaimOrphans(tx, command.ReclaimOrphans)
+		return reclaimOrphans(tx, entry, command.ReclaimOrphans)
 	case *wire.NamespaceCommand_TrimTombstones_:
-		return result{more: trimTombstones(tx, command.TrimTombstones)}
+		return result{more: trimTombstones(tx, entry, command.TrimTombstones)}
 	}
 	return result{err: errcode.New(errcode.UnsupportedVersion, "namespace command is of an unknown type")}
 }
 
-func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamespaceRequest, namedContents []*wire.NamedContents) result {
+func applyChange(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCommand) result {
+	request, namedContents := command.GetChange(), command.NamedContents
 	if err := validateChange(request); err != nil {
 		return result{err: err}
 	}
@@ -79,9 +92,12 @@ func applyChange(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamesp
 	outcome := &wire.NamespaceOutcome{}
 	var changedInodes []*wire.ChangedInode
 	if !duplicate {
-		tree := newTreeWriter(tx, format.VolumeID(request.Volume), entry)
+		tree := newTreeWriter(tx, format.VolumeID(request.Volume), entry).withCommand(command)
+		if err := tree.checkUntrashed(request.GetLink()); err != nil {
+			return result{err: err} // The operation stays pending.
+		}
 		if err = cmp.Or(tree.checkFirstLinks(namedContents), tree.checkRequiredGenerations(request, namedContents), tree.checkReplacement(request, namedContents)); err == nil {
-			outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, request)
+			outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, command)
 		}
 		if err == nil {
 			tree.raiseMinContents(namedContents)
@@ -109,6 +125,11 @@ func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.I
 		return nil, err
 	}
 	switch {
+	case request.GetLink().GetTrashId() != 0:
+		return t.restoreTrashRecord(request.GetLink())
+	case request.GetResealName().GetTrashId() != 0:
+		t.resealTrashRecord(request.GetResealName())
+		return nil, nil
 	case request.GetResealName() != nil:
 		t.resealName(request.GetResealName())
 		return nil, nil

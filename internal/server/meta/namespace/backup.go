@@ -35,9 +35,15 @@ func (s *service) exportDirectory(ctx context.Context, _ rpc.Peer, request *wire
 func (t treeReader) exportInode(file []byte) *wire.InodeView {
 	view := &wire.InodeView{File: file, Inode: t.findInode(format.FileID(file)), ExtendedAttributes: t.findExtendedAttributes(format.FileID(file))}
 	if view.Inode != nil {
-		view.Inode.MinContents, view.Inode.IsFromSpare = nil, false
+		clearUnexportedFields(view.Inode)
 	}
 	return view
+}
+
+// clearUnexportedFields removes what a backup does not store. TrashState is zero in an inode with links.
+func clearUnexportedFields(inode *wire.Inode) {
+	inode.MinContents, inode.IsFromSpare = nil, false
+	inode.TrashCount, inode.TrashVersion, inode.AdditionIndex = 0, 0, 0
 }
 
 func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.ExportDirectoryResponse, error) {

@@ -22,7 +22,7 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 	if create.Key != nil {
 		if err := t.checkNameUnused(create.Key); err != nil {
 			if create.Type == wire.Inode_FILE {
-				getOrphanQueue().addItem(t.tx, address{t.volume, file})
+				getOrphanQueue().addItem(t.tx, queueItem{address: address{t.volume, file}})
 			}
 			return nil, err
 		}
@@ -84,6 +84,9 @@ func (t treeWriter) linkInode(link *wire.ChangeNamespaceRequest_Link) (*wire.Ino
 		if err := checkRemovable(existing, false); err != nil {
 			return nil, err
 		}
+		if !bytes.Equal(existing.File, link.Value.Child) {
+			t.addTrashRecord(link.Key.Parent, existing, true)
+		}
 	}
 	t.setEntry(link.Key, link.Value)
 	return &wire.InodeView{File: file[:], Inode: t.findInode(file)}, nil
@@ -111,6 +114,7 @@ func (t treeWriter) removeName(remove *wire.ChangeNamespaceRequest_Remove) error
 	if err := checkRemovable(child, remove.Directory); err != nil {
 		return err
 	}
+	t.addTrashRecord(remove.Key.Parent, child, false)
 	t.setEntry(remove.Key, nil)
 	return nil
 }
@@ -144,6 +148,9 @@ func (t treeWriter) renameEntry(rename *wire.ChangeNamespaceRequest_Rename) erro
 	if err != nil {
 		return err
 	}
+	if destination != nil && !exchange {
+		t.addTrashRecord(rename.Destination.Parent, destination, true)
+	}
 	t.setEntry(rename.Destination, rename.DestinationValue)
 	t.setEntry(rename.Source, rename.SourceValue)
 	return nil
@@ -169,7 +176,7 @@ func (t treeReader) checkNoLoop(child *wire.InodeView, from, to *wire.EntryKey) 
 
 func (t treeWriter) setAttributes(set *wire.ChangeNamespaceRequest_SetAttributes) (*wire.InodeView, error) {
 	file := format.FileID(set.File)
-	inode, err := t.getInode(file)
+	inode, err := t.getUsableInode(file, set.AllowTrashed)
 	if err != nil {
 		return nil, err
 	}

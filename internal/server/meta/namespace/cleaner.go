@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -141,37 +142,49 @@ func (c *cleaner) deliverAllTombstones(ctx context.Context) error {
 	for target := uint32(1); target <= c.Router.GetShardCount(); target++ {
 		if removed, added, _ := c.getQueueBounds(getTombstoneQueue(target)); removed < added { // A failure ends the term.
 			deliveries.Go(func() error {
-				delivered, err := c.deliverTombstones(ctx, target, removed)
-				if delivered == removed {
-					return err
+				for removed < added {
+					trim := &wire.NamespaceCommand_TrimTombstones{TargetShard: target, ThroughSequence: removed}
+					err := c.deliverTombstones(ctx, trim)
+					if trim.ThroughSequence == removed {
+						return err
+					}
+					removed = trim.ThroughSequence
+					if err := errors.Join(err, c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}})); err != nil {
+						return err
+					}
 				}
-				trim := &wire.NamespaceCommand_TrimTombstones{TargetShard: target, ThroughSequence: delivered}
-				return errors.Join(err, c.proposeUntilDone(ctx, &wire.NamespaceCommand{Command: &wire.NamespaceCommand_TrimTombstones_{TrimTombstones: trim}}))
+				return nil
 			})
 		}
 	}
 	return deliveries.Wait()
 }
 
-// deliverTombstones sends target its tombstones above sequence, and returns the sequence of the last that it has applied.
-func (c *cleaner) deliverTombstones(ctx context.Context, target uint32, sequence uint64) (uint64, error) {
-	for {
+// deliverTombstones sends the target of trim a batch of the tombstones above its sequence, and extends trim by those that
+// the target has applied.
+func (c *cleaner) deliverTombstones(ctx context.Context, trim *wire.NamespaceCommand_TrimTombstones) error {
+	for range cleanupBatchSize / tombstonesPerDelivery {
 		command := &wire.DeleteFilesCommand{SourceShard: c.shard}
 		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
-			for _, tombstone := range ListTombstones(r, target, sequence, tombstonesPerDelivery) {
+			for _, tombstone := range ListTombstones(r, trim.TargetShard, trim.ThroughSequence, tombstonesPerDelivery) {
 				command.Cursor, command.FileKeys = tombstone.Sequence, append(command.FileKeys, tombstone.Key.Encode())
+				command.TrashVersions = append(command.TrashVersions, tombstone.TrashVersion)
 			}
 			return nil
 		})
 		if err != nil || command.Cursor == 0 {
-			return sequence, err
+			return err
+		}
+		if slices.Max(command.TrashVersions) == 0 && len(trim.BlockCounts) == 0 {
+			command.TrashVersions = nil // This is always so below feature level 3.
 		}
 		callContext, cancel := context.WithTimeout(ctx, c.Router.ExtendTimeout(deliveryTimeout))
-		_, err = routing.Call(callContext, c.Router, target, wire.DeliverTombstones, &wire.TombstoneDelivery{Shard: target, Command: command})
+		response, err := routing.Call(callContext, c.Router, trim.TargetShard, wire.DeliverTombstones, &wire.TombstoneDelivery{Shard: trim.TargetShard, Command: command})
 		cancel()
 		if err != nil {
-			return sequence, err
+			return err
 		}
-		sequence = command.Cursor
+		trim.ThroughSequence, trim.BlockCounts = command.Cursor, append(trim.BlockCounts, response.BlockCounts...)
 	}
+	return nil
 }

@@ -7,9 +7,16 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// queue is the key prefix of a persistent FIFO of addresses. Sequences start at 1 and have no gaps,
+// queue is the key prefix of a persistent FIFO of queueItems. Sequences start at 1 and have no gaps,
 // so every access is a cached point read. The key that equals the prefix holds the bounds.
 type queue []byte
+
+// queueItem is an orphan or a tombstone.
+type queueItem struct {
+	address
+	// trashVersion, unless it is 0, makes a tombstone mark the contents as trashed instead of deleting them.
+	trashVersion uint64
+}
 
 func getOrphanQueue() queue { return queue{prefixOrphan} }
 
@@ -33,20 +40,29 @@ func (q queue) encodeKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(q), sequence)
 }
 
-func (q queue) getItem(r kv.Reader, sequence uint64) address {
-	return decodeAddress(r.Get(q.encodeKey(sequence)))
+func (q queue) getItem(r kv.Reader, sequence uint64) queueItem {
+	value := r.Get(q.encodeKey(sequence))
+	item := queueItem{address: decodeAddress(value)}
+	if len(value) > addressSize {
+		item.trashVersion = binary.BigEndian.Uint64(value[addressSize:])
+	}
+	return item
 }
 
-func (q queue) addItem(tx kv.Writer, item address) (sequence uint64) {
+func (q queue) addItem(tx kv.Writer, item queueItem) (sequence uint64) {
 	removed, added := q.getBounds(tx)
-	tx.Set(q.encodeKey(added+1), item.appendTo(nil))
+	value := item.appendTo(nil)
+	if item.trashVersion != 0 {
+		value = binary.BigEndian.AppendUint64(value, item.trashVersion)
+	}
+	tx.Set(q.encodeKey(added+1), value)
 	q.setBounds(tx, removed, added+1)
 	return added + 1
 }
 
 // removeItems removes up to cleanupBatchSize items with sequences up to throughSequence. It passes
 // each to visit, which must not add to q. It reports whether such items remain.
-func (q queue) removeItems(tx kv.Writer, throughSequence uint64, visit func(sequence uint64, item address)) (more bool) {
+func (q queue) removeItems(tx kv.Writer, throughSequence uint64, visit func(sequence uint64, item queueItem)) (more bool) {
 	removed, added := q.getBounds(tx)
 	throughSequence = min(throughSequence, added)
 	for end := min(throughSequence, removed+cleanupBatchSize); removed < end; {

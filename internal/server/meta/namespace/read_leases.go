@@ -14,14 +14,15 @@ import (
 // executeUnlessLeased is executeChange, but writes nothing and returns a *readlease.ConflictError if the change
 // affects a leased inode. It finds those inodes in the staged writes, so a new kind of change needs no rule of its
 // own: whatever changes an entry or an extended attribute also writes its inode.
-func executeUnlessLeased(tx kv.Writer, entry consensus.Entry, request *wire.ChangeNamespaceRequest) (view *wire.InodeView, changed []*wire.ChangedInode, err error) {
+func executeUnlessLeased(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCommand) (view *wire.InodeView, changed []*wire.ChangedInode, err error) {
+	request := command.GetChange()
 	volume := format.VolumeID(request.Volume)
 	if readlease.CountLeases(tx, volume) == 0 {
-		view, err = newTreeWriter(tx, volume, entry).executeChange(request)
+		view, err = newTreeWriter(tx, volume, entry).withCommand(command).executeChange(request)
 		return view, nil, err
 	}
 	staged := stagingWriter{tx, map[string][]byte{}}
-	view, err = newTreeWriter(staged, volume, entry).executeChange(request)
+	view, err = newTreeWriter(staged, volume, entry).withCommand(command).executeChange(request)
 	keys := slices.Sorted(maps.Keys(staged.values))
 	var objects []readlease.Object
 	for _, key := range keys {

@@ -20,7 +20,7 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 		return nil, err
 	}
 	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
-		inode, err := t.getInode(format.FileID(request.File))
+		inode, err := t.getUsableInode(format.FileID(request.File), request.AllowTrashed)
 		if err != nil {
 			return nil, err
 		}
@@ -33,7 +33,7 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 	if err != nil {
 		return nil, err
 	}
-	views[0].Inode.MinContents, views[0].Inode.IsFromSpare = nil, false // An incremental backup stores the view.
+	clearUnexportedFields(views[0].Inode) // An incremental backup stores the view.
 	return views[0], nil
 }
 

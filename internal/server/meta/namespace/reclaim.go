@@ -4,6 +4,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
@@ -11,7 +12,7 @@ import (
 // cleanupBatchSize bounds the work of one cleanup command, which delays the shard's commits.
 const cleanupBatchSize = 128
 
-func reclaimOrphans(tx kv.Writer, command *wire.NamespaceCommand_ReclaimOrphans) result {
+func reclaimOrphans(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCommand_ReclaimOrphans) result {
 	if command.GetShardCount() == 0 {
 		return result{err: errcode.New(errcode.InvalidArgument, "shard count is 0")}
 	}
@@ -19,22 +20,28 @@ func reclaimOrphans(tx kv.Writer, command *wire.NamespaceCommand_ReclaimOrphans)
 	if command.HasAddedShards {
 		getShard = format.GetFileShard
 	}
-	return result{more: getOrphanQueue().removeItems(tx, command.ThroughSequence, func(sequence uint64, orphan address) {
-		// An item without an inode stands for the contents of a failed creation.
-		inode := treeReader{tx, orphan.volume}.findInode(orphan.file)
-		if inode != nil {
-			if inode.OrphanSequence != sequence {
-				return // It gained a link or a hold after it was queued.
-			}
-			tx.Delete(orphan.encodeKey(prefixInode))
-			if key := orphan.encodeKey(prefixExtendedAttributes); tx.Get(key) != nil {
-				tx.Delete(key)
-			}
-		}
-		if inode == nil || inode.Type == wire.Inode_FILE {
-			getTombstoneQueue(getShard(orphan.file, command.ShardCount)).addItem(tx, orphan)
+	return result{more: getOrphanQueue().removeItems(tx, command.ThroughSequence, func(sequence uint64, orphan queueItem) {
+		t, fileShard := newTreeWriter(tx, orphan.volume, entry), getShard(orphan.file, command.ShardCount)
+		switch inode := t.findInode(orphan.file); {
+		case inode == nil: // The item stands for the contents of a failed creation.
+			getTombstoneQueue(fileShard).addItem(tx, orphan)
+		case inode.OrphanSequence != sequence: // It gained a link or a hold after it was queued.
+		case inode.TrashCount > 0:
+			t.trashInode(orphan.file, inode, fileShard)
+		default:
+			t.deleteInode(orphan.file, inode, fileShard)
 		}
 	})}
+}
+
+func (t treeWriter) deleteInode(file format.FileID, inode *wire.Inode, fileShard uint32) {
+	t.tx.Delete(t.encodeKey(prefixInode, file))
+	if key := t.encodeKey(prefixExtendedAttributes, file); t.tx.Get(key) != nil {
+		t.tx.Delete(key)
+	}
+	if inode.Type == wire.Inode_FILE {
+		getTombstoneQueue(fileShard).addItem(t.tx, queueItem{address: address{t.volume, file}})
+	}
 }
 
 // ListTombstones returns, in ascending order, up to limit of the files that targetShard must
@@ -46,11 +53,15 @@ func ListTombstones(r kv.Reader, targetShard uint32, afterSequence uint64, limit
 	for sequence := max(afterSequence, removed); sequence < added && len(tombstones) < limit; {
 		sequence++
 		item := pending.getItem(r, sequence)
-		tombstones = append(tombstones, content.Tombstone{Sequence: sequence, Key: content.FileKey{Volume: item.volume, File: item.file}})
+		tombstones = append(tombstones, content.Tombstone{Sequence: sequence, Key: content.FileKey{Volume: item.volume, File: item.file}, TrashVersion: item.trashVersion})
 	}
 	return tombstones
 }
 
-func trimTombstones(tx kv.Writer, command *wire.NamespaceCommand_TrimTombstones) (more bool) {
-	return getTombstoneQueue(command.GetTargetShard()).removeItems(tx, command.GetThroughSequence(), func(uint64, address) {})
+func trimTombstones(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCommand_TrimTombstones) (more bool) {
+	return getTombstoneQueue(command.GetTargetShard()).removeItems(tx, command.GetThroughSequence(), func(sequence uint64, item queueItem) {
+		if distance, count := command.ThroughSequence-sequence, uint64(len(command.BlockCounts)); item.trashVersion != 0 && distance < count {
+			newTreeWriter(tx, item.volume, entry).recordTrashedContents(item.file, item.trashVersion, command.BlockCounts[count-1-distance])
+		}
+	})
 }

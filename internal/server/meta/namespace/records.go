@@ -14,7 +14,7 @@
 // Deletion. An inode without links or holds enters the orphan queue. After a grace period, in which
 // clients that have it open add holds, the leader reclaims it and, for a regular file, queues a
 // tombstone. The file's shard reads tombstones from its local replica of this shard, and deletes
-// the contents. No step needs a transaction across shards.
+// the contents. No step needs a transaction across shards. The trash (trash.go) postpones the deletion.
 package namespace
 
 import (
@@ -36,6 +36,9 @@ const (
 	prefixHold                             // session, address, token -> empty; without an address, its retention and its sequence
 	prefixOrphan                           // a queue
 	prefixTombstone                        // target shard, then a queue
+	prefixTrashRecord                      // volume, ID -> wire.TrashRecord
+	prefixTrashSummary                     // volume -> wire.TrashSummary
+	prefixTrashBlocks                      // -> the sum of the summaries' block counts
 )
 
 // address identifies an inode within a shard.

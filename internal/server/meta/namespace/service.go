@@ -56,9 +56,14 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.ExportDirectory.Handle(server, s.exportDirectory)
 	wire.UpdateHolds.Handle(server, s.updateHolds)
 	wire.ReadFileStates.Handle(server, s.readFileStates)
+	wire.ListTrash.Handle(server, s.listTrash)
+	wire.PurgeTrash.Handle(server, s.purgeTrash)
+	wire.SetTrashPolicy.Handle(server, s.setTrashPolicy)
+	wire.EvictTrash.Handle(server, s.evictTrash)
 	node.ForEachGroup(func(group *consensus.Group) {
 		if shard := group.Index(); shard != format.ClusterGroup {
 			group.RunAsLeader(func(ctx context.Context) { s.runCleaner(ctx, shard) })
+			group.RunAsLeader(func(ctx context.Context) { s.runTrashCleaner(ctx, shard) })
 		}
 	})
 }
@@ -99,6 +104,9 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		return nil, err
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}, NamedContents: namedContents}
+	if err := s.prepareTrash(ctx, command); err != nil {
+		return nil, err
+	}
 	shard := s.getVolumeShard(request.Volume)
 	var applied result
 	err = s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
@@ -135,7 +143,8 @@ func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.
 	// A held inode stays and a reclaimed one never returns, so any later state gives the same answer.
 	return &wire.UpdateHoldsResponse{}, s.node.Group(shard).ReadLocal(func(r kv.Reader) error {
 		for _, update := range request.Holds {
-			if !update.Release && !HasInode(r, format.VolumeID(request.Volume), format.FileID(update.File)) {
+			inode := FindInode(r, format.VolumeID(request.Volume), format.FileID(update.File))
+			if !update.Release && (inode == nil || inode.TrashState != wire.Inode_NOT_TRASHED) {
 				return errcode.New(errcode.FileDeleted, "inode %x", update.File)
 			}
 		}

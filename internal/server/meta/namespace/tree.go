@@ -13,10 +13,17 @@ type treeWriter struct {
 	treeReader
 	tx    kv.Writer
 	entry consensus.Entry
+	// command is nil unless it is a change or a command of the trash.
+	command *wire.NamespaceCommand
 }
 
 func newTreeWriter(tx kv.Writer, volume format.VolumeID, entry consensus.Entry) treeWriter {
-	return treeWriter{treeReader{tx, volume}, tx, entry}
+	return treeWriter{treeReader: treeReader{tx, volume}, tx: tx, entry: entry}
+}
+
+func (t treeWriter) withCommand(command *wire.NamespaceCommand) treeWriter {
+	t.command = command
+	return t
 }
 
 // storeInode writes an inode, and queues it as an orphan if it has just lost its last link or hold.
@@ -24,7 +31,7 @@ func storeInode(tx kv.Writer, target address, inode *wire.Inode) {
 	if inode.LinkCount > 0 || inode.HoldCount > 0 {
 		inode.OrphanSequence = 0
 	} else if inode.OrphanSequence == 0 {
-		inode.OrphanSequence = getOrphanQueue().addItem(tx, target)
+		inode.OrphanSequence = getOrphanQueue().addItem(tx, queueItem{address: target})
 	}
 	tx.Set(target.encodeKey(prefixInode), wire.MustMarshal(inode))
 }
@@ -55,7 +62,9 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 		child := t.findInode(format.FileID(value.Child))
 		child.LinkCount++
 		child.Linkable = false
-		parent.EntryCount++
+		if parent.EntryCount++; t.command.GetHasTrash() {
+			parent.AdditionIndex = t.getChangeIndex()
+		}
 		if child.Type == wire.Inode_DIRECTORY {
 			child.Parent = key.Parent
 			parent.SubdirectoryCount++

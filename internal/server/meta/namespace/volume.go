@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -24,7 +25,7 @@ func encodeVolumePrefix(prefix byte, volume uint64) []byte {
 // cursor is nil for the first batch, and next is nil after the last.
 func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 	var keys [][]byte
-	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes} {
+	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord} {
 		start := encodeVolumePrefix(kind, volume)
 		end := kv.GetPrefixEnd(start)
 		if bytes.Compare(cursor, start) > 0 {
@@ -41,6 +42,7 @@ func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 		tx.Delete(key)
 	}
 	if len(keys) < cleanupBatchSize {
+		newTreeWriter(tx, format.VolumeID(volume), consensus.Entry{}).deleteTrashSummary()
 		return nil
 	}
 	return keys[len(keys)-1]

@@ -1,0 +1,139 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// TrashEntry is a file, link or directory that was removed or replaced.
+type TrashEntry struct {
+	ID uint64
+	// Path is where a restore puts the entry, so it follows renames of its directories. It is relative if one of them
+	// no longer exists, in the volume or in the trash.
+	Path string
+	// Time is that of the removal.
+	Time time.Time
+	// WasReplaced is set if another file took the name, as in a put or a rename.
+	WasReplaced bool
+	Mode        fs.FileMode
+	Size        int64
+	// AreContentsLost is set for a file that a recovery or damage has left without contents.
+	AreContentsLost bool
+}
+
+// TrashPolicy bounds a volume's trash. The oldest entries are erased first.
+type TrashPolicy struct {
+	// Retention counts only the time in which the cluster runs. 0 disables the trash.
+	Retention     time.Duration
+	MaxEntryCount uint64
+	MaxBytes      uint64
+}
+
+// TrashStatus is the policy and the size of a volume's trash.
+type TrashStatus struct {
+	TrashPolicy
+	EntryCount uint64
+	// StoredBytes counts a file from the time at which it leaves the quota.
+	StoredBytes uint64
+}
+
+// ListTrash returns the entries of the trash, newest first. A removed tree has one for each of its files and directories.
+func (v *Volume) ListTrash(ctx context.Context) (_ []TrashEntry, err error) {
+	defer wrapTrashError(ctx, "list trash", &err)
+	records, err := v.tree.ListTrash(ctx, 0, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	paths, err := v.resolveTrashPaths(ctx, records)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]TrashEntry, len(records))
+	for index, record := range records {
+		entry := TrashEntry{ID: record.ID, Path: paths[index], Time: record.Time, WasReplaced: record.WasReplaced, Mode: record.Info.Mode}
+		if entry.AreContentsLost = record.Info.CheckContents() != nil; !entry.AreContentsLost {
+			entry.Size = record.Info.Size
+		}
+		entries[len(entries)-1-index] = entry
+	}
+	return entries, nil
+}
+
+// wrapTrashError keeps the message of a NotFound or Exists, which names an ID or path that the caller may not know.
+func wrapTrashError(ctx context.Context, operation string, err *error) {
+	if *err != nil {
+		*err = fmt.Errorf("%s: %w", operation, addContextError(ctx, *err))
+	}
+}
+
+func newMissingTrashEntryError(id uint64) error {
+	return errcode.New(errcode.NotFound, "the trash has no entry %d", id)
+}
+
+// PurgeTrash erases entries, a directory with everything that was removed from it. It erases nothing if one of ids does
+// not exist. The caller must administer the volume.
+func (v *Volume) PurgeTrash(ctx context.Context, ids ...uint64) (err error) {
+	defer wrapTrashError(ctx, "purge trash", &err)
+	if len(ids) == 0 {
+		return nil
+	}
+	records, err := v.tree.ListTrash(ctx, 0, slices.Max(ids))
+	if err != nil {
+		return err
+	}
+	isPending, isPurgedDirectory := map[uint64]bool{}, map[format.FileID]bool{}
+	for _, id := range ids {
+		isPending[id] = true
+	}
+	var purgedIDs []uint64
+	for _, record := range slices.Backward(records) { // A directory is removed after its entries.
+		if isPending[record.ID] || isPurgedDirectory[record.Parent] {
+			delete(isPending, record.ID)
+			purgedIDs, isPurgedDirectory[record.Info.ID] = append(purgedIDs, record.ID), record.Info.Mode.IsDir()
+		}
+	}
+	for _, id := range ids {
+		if isPending[id] {
+			err = errors.Join(err, newMissingTrashEntryError(id))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	slices.Reverse(purgedIDs) // An interruption then leaves no entry without its directory.
+	return v.tree.PurgeTrashRecords(ctx, purgedIDs)
+}
+
+// EmptyTrash erases every entry. The caller must administer the volume.
+func (v *Volume) EmptyTrash(ctx context.Context) (err error) {
+	defer wrapTrashError(ctx, "purge trash", &err)
+	return v.tree.EmptyTrash(ctx)
+}
+
+// GetTrashStatus returns the policy and the size of the trash.
+func (v *Volume) GetTrashStatus(ctx context.Context) (_ TrashStatus, err error) {
+	defer wrapTrashError(ctx, "get trash status", &err)
+	summary, err := v.tree.GetTrashSummary(ctx)
+	policy := TrashPolicy{summary.Policy.GetRetention(), summary.Policy.GetMaxRecordCount(), summary.Policy.GetMaxBlockCount() * format.BlockSize}
+	return TrashStatus{policy, summary.RecordCount, summary.BlockCount * format.BlockSize}, err
+}
+
+// SetTrashPolicy also applies to the entries that exist. The caller must administer the volume.
+func (v *Volume) SetTrashPolicy(ctx context.Context, policy TrashPolicy) (err error) {
+	defer wrapTrashError(ctx, "set trash policy", &err)
+	if retention := policy.Retention; retention < 0 || retention%time.Second != 0 || retention/time.Second > math.MaxUint32 {
+		return errcode.New(errcode.InvalidArgument, "retention is %v, expected 0 to %d whole seconds", retention, uint32(math.MaxUint32))
+	}
+	return v.tree.SetTrashPolicy(ctx, &wire.TrashPolicy{
+		RetentionSeconds: uint32(policy.Retention / time.Second), MaxRecordCount: policy.MaxEntryCount, MaxBlockCount: policy.MaxBytes / format.BlockSize,
+	})
+}

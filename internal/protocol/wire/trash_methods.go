@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
+
+// The methods on a volume's trash, which its shard serves. A link with a trash ID restores a record.
+var (
+	ListTrash      = rpc.NewMethod[ListTrashRequest, ListTrashResponse](72, "ListTrash", rpc.RoleMeta, rpc.RoleClient)
+	PurgeTrash     = rpc.NewMethod[PurgeTrashRequest, PurgeTrashResponse](73, "PurgeTrash", rpc.RoleMeta, rpc.RoleClient)
+	SetTrashPolicy = rpc.NewMethod[SetTrashPolicyRequest, Empty](74, "SetTrashPolicy", rpc.RoleMeta, rpc.RoleClient)
+)
+
+// The trash methods between metadata servers. A namespace shard, a file's shard and the cluster group serve one each.
+var (
+	EvictTrash       = rpc.NewMethod[EvictTrashRequest, EvictTrashResponse](75, "EvictTrash", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	UntrashContents  = rpc.NewMethod[TrashMark, Empty](76, "UntrashContents", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	RecordTrashAudit = rpc.NewMethod[AuditEntry, Empty](77, "RecordTrashAudit", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+)
+
+// MaxPurgedRecords is the number of records that one PurgeTrashRequest erases.
+const MaxPurgedRecords = 8192
+
+// GetRetention returns RetentionSeconds as a duration.
+func (p *TrashPolicy) GetRetention() time.Duration {
+	return time.Duration(p.GetRetentionSeconds()) * time.Second
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListTrashRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -1,0 +1,127 @@
+package cluster
+
+// The trash must not make a put fail. The leader evicts from it while storage servers have less than a margin of space,
+// and tells them whether trash remains. A server that runs out meanwhile delays its puts instead of refusing them.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+)
+
+const (
+	trashPollInterval = time.Second
+	// The margin of a storage server is 1/trashMarginDivisor of its capacity, and at most maxTrashMarginBytes.
+	trashMarginDivisor  = 16
+	maxTrashMarginBytes = 2 << 30
+	// trashEvictionPause lets the heartbeats report the garbage of one eviction before the next is computed.
+	trashEvictionPause = 2 * time.Second
+	// trashReleaseDelay is how long puts are still delayed after the trash has become empty.
+	trashReleaseDelay = 5 * time.Second
+	// trashCallTimeout bounds how long a shard without a quorum delays the eviction from the others.
+	trashCallTimeout = 3 * time.Second
+)
+
+func (s *service) handleRecordTrashAudit(ctx context.Context, caller rpc.Peer, entry *wire.AuditEntry) (*wire.Empty, error) {
+	if err := s.config.Router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{RecordTrashAudit: entry, Caller: entry.Caller}).err
+}
+
+func (w *auditWriter) recordTrash(entry *wire.AuditEntry) {
+	w.appendEntry(&wire.AuditEntry{Action: entry.Action, Volume: entry.Volume, VolumeName: string(w.Get(encodeIDKey(prefixVolumeName, entry.Volume))), Detail: entry.Detail})
+}
+
+// runTrashEviction maintains s.isTrashEmpty, and evicts, until the term ends.
+func (s *service) runTrashEviction(ctx context.Context) {
+	defer s.isTrashEmpty.Store(false)
+	var lastTrashTime time.Time
+	for now := range periodic.ImmediateTicks(ctx, trashPollInterval) {
+		blockCount := s.config.CountTrashBlocks(ctx)
+		if blockCount > 0 {
+			lastTrashTime = now
+		}
+		s.isTrashEmpty.Store(now.Sub(lastTrashTime) > trashReleaseDelay)
+		current := s.leader.Load()
+		if blockCount == 0 || current == nil {
+			continue
+		}
+		heartbeats, _ := current.copyHeartbeats()
+		if missingCount := countMissingBlocks(s.placementMap.Load(), heartbeats); missingCount > 0 {
+			s.evictTrash(ctx, missingCount)
+			lastTrashTime = time.Now()
+			_ = periodic.Sleep(ctx, trashEvictionPause) // The loop ends with ctx.
+		}
+	}
+}
+
+// countMissingBlocks returns the number of blocks whose deletion restores the margin of every storage server. It is 0
+// while every placement group has a quorum of running servers with their margin, so that one disk that another program
+// has filled does not empty the trash.
+func countMissingBlocks(placementMap *wire.PlacementMap, heartbeats map[string]heartbeat) (blockCount uint64) {
+	servers := placementMap.GetServers()
+	missingBytes, groupCounts := make([]uint64, len(servers)), make([]uint64, len(servers))
+	for index, server := range servers {
+		if last := heartbeats[server.Name]; last.usage != nil && !server.Down {
+			margin := min(last.usage.CapacityBytes/trashMarginDivisor, maxTrashMarginBytes)
+			if missingBytes[index] = margin; !last.awaitsTrashEviction {
+				missingBytes[index] -= min(margin, last.usage.GetAvailableBytes()+last.usage.GarbageBytes)
+			}
+		}
+	}
+	isAtRisk := make([]bool, len(servers))
+	for _, group := range placementMap.GetGroups() {
+		var impaired []uint32
+		for _, server := range group.Servers {
+			if groupCounts[server]++; missingBytes[server] > 0 || servers[server].Down {
+				impaired = append(impaired, server)
+			}
+		}
+		for _, server := range impaired {
+			isAtRisk[server] = isAtRisk[server] || len(impaired) > placement.ReplicaCount/2
+		}
+	}
+	for index, byteCount := range missingBytes {
+		if isAtRisk[index] && byteCount > 0 { // A server has its groups' share of the deleted blocks.
+			blockCount = max(blockCount, (byteCount/format.SealedBlockSize+1)*uint64(len(placementMap.Groups))/groupCounts[index])
+		}
+	}
+	return blockCount
+}
+
+// evictTrash frees blockCount blocks, each time from the volume that then has the most.
+func (s *service) evictTrash(ctx context.Context, blockCount uint64) {
+	callShard := func(index int, blockCount uint64) (*wire.EvictTrashResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, s.config.Router.ExtendTimeout(trashCallTimeout))
+		defer cancel()
+		return routing.Call(ctx, s.config.Router, uint32(index+1), wire.EvictTrash, &wire.EvictTrashRequest{Shard: uint32(index + 1), BlockCount: blockCount})
+	}
+	for blockCount > 0 {
+		largestCounts := make([]uint64, s.config.Router.GetShardCount())
+		var calls sync.WaitGroup
+		for index := range largestCounts {
+			calls.Go(func() {
+				response, _ := callShard(index, 0) // A shard that fails has nothing to offer.
+				largestCounts[index] = response.GetLargestBlockCount()
+			})
+		}
+		if calls.Wait(); slices.Max(largestCounts) == 0 {
+			return
+		}
+		response, err := callShard(slices.Index(largestCounts, slices.Max(largestCounts)), blockCount)
+		if err != nil {
+			s.config.Logger.Warn("eviction from the trash failed", "error", err)
+			return
+		}
+		blockCount -= min(blockCount, response.FreedBlockCount)
+	}
+}
