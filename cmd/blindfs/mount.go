@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
@@ -71,18 +71,18 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 		startupContext, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
-	session, err := client.Dial(startupContext, config)
+	session, err := vfs.Dial(startupContext, config, "")
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 
 	options.VolumeName = cmp.Or(options.VolumeName, file.Volume)
-	volume, err := session.OpenVolume(startupContext, options.VolumeName)
+	volume, err := session.Volume(startupContext, options.VolumeName)
 	if err != nil {
 		return err
 	}
-	server, err := mount.Mount(startupContext, volume, mountpoint, options)
+	server, err := mount.Mount(startupContext, volume.Inodes(), mountpoint, options)
 	if err != nil {
 		return err
 	}

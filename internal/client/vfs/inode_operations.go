@@ -59,8 +59,8 @@ type contentOperations interface {
 	MayHaveLostWrites(history *content.WriteHistory) bool
 }
 
-// lockOperations are documented in lock.Manager.
-type lockOperations interface {
+// Locks are advisory locks. The methods are documented in lock.Manager.
+type Locks interface {
 	SetLock(ctx context.Context, id format.FileID, changes ...lock.Lock) (*lock.Conflict, error)
 	TestLock(ctx context.Context, id format.FileID, query lock.Lock) (*lock.Conflict, error)
 	CheckLocks(ctx context.Context, id format.FileID) error

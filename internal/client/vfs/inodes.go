@@ -5,7 +5,9 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -28,7 +30,7 @@ type inodeOperations interface {
 	entryOperations
 	attributeOperations
 	contentOperations
-	lockOperations
+	Locks
 	volumeOperations
 }
 
@@ -40,6 +42,11 @@ func (v *Volume) Inodes() *Inodes { return NewInodes(v.tree) }
 
 // Require returns a view of n with its checks, except those that added sets.
 func (n *Inodes) Require(added Checks) *Inodes { return NewInodes(n.tree.Require(added)) }
+
+// CommitBuffered is Commit for changes whose calls have already returned.
+func (n *Inodes) CommitBuffered(ctx context.Context, id format.FileID, batch content.Batch) error {
+	return n.tree.MarkBuffered().Commit(ctx, id, batch)
+}
 
 // OpenSnapshot returns the read-only inodes of a snapshot.
 func (n *Inodes) OpenSnapshot(ctx context.Context, name string) (*Inodes, error) {

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -95,12 +95,12 @@ func (f *File) RecordLossOfKilledWriter() {
 // RecordUnreportedLoss keeps the first failure of a commit of which its writer may not learn, for Close to return.
 func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
 
-// Link is client.Volume.Link, but fails for an incomplete file.
+// Link is vfs.Inodes.Link, but fails for an incomplete file.
 func (v *Volume) Link(ctx context.Context, scope lock.Scope, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {
 	if err := v.checkComplete(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Require(client.Preconditions{LockScope: scope}).Link(ctx, id, parent, name, replace)
+	return v.Require(vfs.Checks{LockScope: scope}).Link(ctx, id, parent, name, replace)
 }
 
 // PrepareRename commits the buffered writes that the rename of an entry would publish, and fails if one is lost.
@@ -109,7 +109,7 @@ func (v *Volume) PrepareRename(ctx context.Context, parent format.FileID, name s
 	if len(v.listWriters()) == 0 && v.incompleteFiles.Len() == 0 {
 		return nil
 	}
-	source, err := v.Volume.Lookup(ctx, parent, name)
+	source, err := v.Inodes.Lookup(ctx, parent, name)
 	if err != nil {
 		return err
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -75,7 +75,7 @@ func TestReportedFailureBlocksNoCallByPath(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.bufferFailingAppend()
 		require.ErrorIs(f, f.file.Flush(f.Context()), errcode.TooLarge)
-		require.NoError(f, f.volume.Truncate(f.Context(), client.Preconditions{}, f.id, 1))
+		require.NoError(f, f.volume.Truncate(f.Context(), vfs.Checks{}, f.id, 1))
 		require.ErrorIs(f, f.volume.PrepareRename(f.Context(), format.RootID, fileName), errcode.TooLarge)
 
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -55,19 +55,19 @@ func (v *Volume) removeFile(f *File) {
 }
 
 // RequireHistory returns the handle for a change through f that bypasses Apply, and depends on the locks in scope.
-func (f *File) RequireHistory(scope lock.Scope) *client.Volume {
-	return f.volume.Require(f.GetPreconditions(scope))
+func (f *File) RequireHistory(scope lock.Scope) *vfs.Inodes {
+	return f.volume.Require(f.GetChecks(scope))
 }
 
-// GetPreconditions returns those of RequireHistory.
-func (f *File) GetPreconditions(scope lock.Scope) client.Preconditions {
-	return client.Preconditions{History: f.history, LockScope: scope}
+// GetChecks returns those of RequireHistory.
+func (f *File) GetChecks(scope lock.Scope) vfs.Checks {
+	return vfs.Checks{History: f.history, LockScope: scope}
 }
 
 // IncludeCommit is content.WriteHistory.IncludeCommit.
 func (f *File) IncludeCommit(other *content.WriteHistory) { f.history.IncludeCommit(other) }
 
-// ReadAt is client.Volume.ReadAt.
+// ReadAt is vfs.Inodes.ReadAt.
 func (f *File) ReadAt(ctx context.Context, destination []byte, offset int64) (int, error) {
 	byteCount, _, err := f.readCommitted(ctx, destination, offset)
 	return byteCount, err
@@ -103,7 +103,7 @@ func (f *File) commitChange(ctx context.Context, scope lock.Scope, change conten
 			return err
 		}
 	}
-	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetPreconditions(scope), f.id, change)))
+	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetChecks(scope), f.id, change)))
 }
 
 // Sync commits the file's buffered writes, and fails unless every change that was made through f is durable.

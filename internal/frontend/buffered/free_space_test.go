@@ -179,7 +179,7 @@ func TestCreationsDoNotTakeAcceptedSpace(t *testing.T) {
 		data := f.drawBytes(60 * format.BlockSize)
 		f.apply(content.NewWrite(data, 0))
 		for index := range 50 {
-			if _, err := f.volume.Create(f.Context(), format.RootID, strconv.Itoa(index), namespace.NewInode{}); err != nil {
+			if _, err := f.volume.Create(f.Context(), namespace.Info{ID: format.RootID}, strconv.Itoa(index), namespace.NewInode{}); err != nil {
 				require.ErrorIs(f, err, errcode.NoSpace)
 			}
 		}

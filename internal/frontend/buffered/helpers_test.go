@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -34,7 +35,7 @@ func runFixture(t *testing.T, options simcluster.Options, isWriteBack bool, test
 	t.Parallel()
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := &fixture{T: t, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 1)), other: cluster.OpenVolume("other")}
-		f.volume = New(cluster.OpenVolume(localHost), isWriteBack)
+		f.volume = New(vfs.NewInodes(cluster.OpenVolume(localHost)), isWriteBack)
 		info, err := f.other.Create(t.Context(), format.RootID, fileName, namespace.NewInode{Mode: 0o644})
 		require.NoError(t, err)
 		f.id, f.file = info.ID, f.volume.OpenFile(info.ID, true)

@@ -17,7 +17,9 @@ import (
 func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		exclusiveLock, ctx := clienttest.NewByteLock(lock.Exclusive, 0), f.Context()
-		require.True(f, clienttest.TryLock(f.T, f.volume.Volume, f.id, exclusiveLock))
+		conflict, lockErr := f.volume.SetLock(f.Context(), f.id, exclusiveLock)
+		require.NoError(f, lockErr)
+		require.Nil(f, conflict)
 		require.NoError(f, f.file.Apply(ctx, nil, content.NewAppend([]byte("synchronous"))))
 		time.Sleep(10 * time.Second)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/readlease"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -39,7 +40,7 @@ func TestPinnedFileAvoidsQueue(t *testing.T) {
 				pin, err := holder.PinLease(ctx, id)
 				require.NoError(t, err)
 				time.Sleep(time.Second)
-				volume := buffered.New(holder, true)
+				volume := buffered.New(vfs.NewInodes(holder), true)
 				defer volume.Close(ctx)
 				file := volume.OpenFile(id, true)
 				if isRecalled {

@@ -1,4 +1,4 @@
-// Package buffered adds read-ahead and optional write-back to a client.Volume, for the mount. All
+// Package buffered adds read-ahead and optional write-back to a vfs.Inodes, for the mount. All
 // buffers are bounded and in memory.
 //
 // # Read-ahead
@@ -28,17 +28,17 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// Volume is a client.Volume whose contents are read and changed through a File. WaitForCommit must precede any
+// Volume is a vfs.Inodes whose contents are read and changed through a File. WaitForCommit must precede any
 // method that depends on contents and that Volume does not override.
 type Volume struct {
-	*client.Volume
+	*vfs.Inodes
 	isWriteBack bool
 	// lifetime is the context of commits, which must not end with the call that started them.
 	lifetime    context.Context
@@ -64,9 +64,9 @@ type Volume struct {
 }
 
 // New returns a Volume that writes through unless isWriteBack is set. The caller closes it.
-func New(volume *client.Volume, isWriteBack bool) *Volume {
+func New(volume *vfs.Inodes, isWriteBack bool) *Volume {
 	v := &Volume{
-		Volume:           volume,
+		Inodes:           volume,
 		isWriteBack:      isWriteBack,
 		prefetchedChunks: semaphore.NewWeighted(maxPrefetchedChunks),
 		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
@@ -115,8 +115,8 @@ func (v *Volume) WaitForCommit(ctx context.Context, id format.FileID) error {
 	return nil
 }
 
-// Truncate is client.Volume.Truncate.
-func (v *Volume) Truncate(ctx context.Context, required client.Preconditions, id format.FileID, length int64) error {
+// Truncate is vfs.Inodes.Truncate.
+func (v *Volume) Truncate(ctx context.Context, required vfs.Checks, id format.FileID, length int64) error {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (v *Volume) Truncate(ctx context.Context, required client.Preconditions, id
 }
 
 // commitChange commits a change that is in no batch.
-func (v *Volume) commitChange(ctx context.Context, required client.Preconditions, id format.FileID, change content.Change) error {
+func (v *Volume) commitChange(ctx context.Context, required vfs.Checks, id format.FileID, change content.Change) error {
 	batch := content.Batch{change}
 	if err := v.Require(required).Commit(ctx, id, batch); err != nil {
 		return err
@@ -140,26 +140,26 @@ func (v *Volume) commitChange(ctx context.Context, required client.Preconditions
 	return nil
 }
 
-// SetAttributes is client.Volume.SetAttributes.
+// SetAttributes is vfs.Inodes.SetAttributes.
 func (v *Volume) SetAttributes(ctx context.Context, scope lock.Scope, id format.FileID, change namespace.AttributeChange) (namespace.Info, error) {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Require(client.Preconditions{LockScope: scope}).SetAttributes(ctx, id, change)
+	return v.Require(vfs.Checks{LockScope: scope}).SetAttributes(ctx, id, change)
 }
 
-// Stat is client.Volume.Stat.
+// Stat is vfs.Inodes.Stat.
 func (v *Volume) Stat(ctx context.Context, id format.FileID) (namespace.Info, error) {
 	if err := v.WaitForCommit(ctx, id); err != nil {
 		return namespace.Info{}, err
 	}
-	return v.Volume.Stat(ctx, id)
+	return v.Inodes.Stat(ctx, id)
 }
 
-// Lookup is client.Volume.Lookup.
+// Lookup is vfs.Inodes.Lookup.
 func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error) {
 	precedingCommit := v.commitCount.Load()
-	info, err := v.Volume.Lookup(ctx, parent, name)
+	info, err := v.Inodes.Lookup(ctx, parent, name)
 	if err != nil || !v.isWriteBack || !info.Mode.IsRegular() {
 		return info, err
 	}
@@ -167,7 +167,7 @@ func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) 
 		return namespace.Info{}, err
 	}
 	if v.getLastCommit(info.ID) > precedingCommit { // info may lack that batch.
-		return v.Volume.Stat(ctx, info.ID)
+		return v.Inodes.Stat(ctx, info.ID)
 	}
 	return info, nil
 }

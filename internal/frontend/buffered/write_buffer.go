@@ -145,7 +145,7 @@ func (f *File) startCommit(ctx context.Context) error {
 		defer close(ended)
 		defer f.buffer.commitSlot.Release(1)
 		defer v.releaseBatch(pending)
-		if err := f.RequireHistory(lock.IncludeEveryLock).MarkBuffered().Commit(v.lifetime, f.id, pending.batch); err != nil {
+		if err := f.RequireHistory(lock.IncludeEveryLock).CommitBuffered(v.lifetime, f.id, pending.batch); err != nil {
 			f.recordFailure(err)
 		}
 		v.recordCommit(f.id)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -180,9 +180,9 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		return f.handles.get(handle).file.Apply(ctx, newLockScope(n, in.Pid), content.NewTruncate(int64(in.Size)))
 	}
 	// A truncate(2) must not fail for the handle's earlier writes.
-	required := client.Preconditions{LockScope: newLockScope(n, in.Pid)}
+	required := vfs.Checks{LockScope: newLockScope(n, in.Pid)}
 	if opened := n.takeOpenedHandle(in); opened != nil && !opened.file.MayHaveLostWrites() {
-		required = opened.file.GetPreconditions(required.LockScope)
+		required = opened.file.GetChecks(required.LockScope)
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err

@@ -187,7 +187,7 @@ func (f *fileSystem) runMirror(ctx context.Context, w *watchedDirectory, mirror 
 func (f *fileSystem) acquireDirectoryLock(ctx context.Context, directory *node, change lock.Lock) error {
 	waitContext, cancel := context.WithTimeout(ctx, directoryLockTimeout)
 	defer cancel()
-	if err := waitAndSetLock(ctx, waitContext, f.volume.Manager, directory.id, change); err != nil {
+	if err := waitAndSetLock(ctx, waitContext, f.volume, directory.id, change); err != nil {
 		return fmt.Errorf("wait up to %v for other mounts' locks: %w", directoryLockTimeout, err)
 	}
 	return nil

@@ -8,15 +8,15 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // requireLocks returns the handle for a mutation that depends on the locks of newLockScope.
-func (f *fileSystem) requireLocks(target *node, threadID uint32) *client.Volume {
-	return f.volume.Require(client.Preconditions{LockScope: newLockScope(target, threadID)})
+func (f *fileSystem) requireLocks(target *node, threadID uint32) *vfs.Inodes {
+	return f.volume.Require(vfs.Checks{LockScope: newLockScope(target, threadID)})
 }
 
 // newLockScope returns the locks on which a request depends: those on its file, and those under which its caller

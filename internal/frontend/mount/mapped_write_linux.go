@@ -9,9 +9,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -123,7 +123,7 @@ func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *
 	return nil
 }
 
-func (c *pageCache) commitStores(ctx context.Context, volume *client.Volume, w *writeback, firstBlock uint64, data []byte) error {
+func (c *pageCache) commitStores(ctx context.Context, volume *vfs.Inodes, w *writeback, firstBlock uint64, data []byte) error {
 	if w.pages.isPoisoned.Load() {
 		return errPoisoned
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -37,7 +38,7 @@ const (
 
 // ownership is one period in which only this mount has a file's pages.
 type ownership struct {
-	locks, fenceLocks *lock.Manager
+	locks, fenceLocks vfs.Locks
 	tableID, fenceID  format.FileID
 	lockOwner         uint64
 
@@ -51,7 +52,7 @@ type ownership struct {
 func (c *pageCache) acquireOwnership(id format.FileID) (*ownership, error) {
 	o := &ownership{
 		locks: c.volume.NewAuxiliaryManager(), tableID: lock.DeriveID(id, ownershipPurpose), lockOwner: rand.Uint64(),
-		fenceLocks: c.volume.Manager, fenceID: lock.DeriveID(id, fencePurpose), fences: map[uint64]bool{},
+		fenceLocks: c.volume, fenceID: lock.DeriveID(id, fencePurpose), fences: map[uint64]bool{},
 	}
 	return o, o.acquireLock(c.lifetime)
 }
@@ -78,7 +79,7 @@ func (o *ownership) acquireLock(ctx context.Context) error {
 }
 
 // waitAndSetLock repeats SetLock until no lock prevents changes. waitContext bounds only the waits for such locks.
-func waitAndSetLock(ctx, waitContext context.Context, locks *lock.Manager, id format.FileID, changes ...lock.Lock) error {
+func waitAndSetLock(ctx, waitContext context.Context, locks vfs.Locks, id format.FileID, changes ...lock.Lock) error {
 	for {
 		conflict, err := locks.SetLock(ctx, id, changes...)
 		if conflict == nil {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -75,32 +75,36 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.nodes.forget(nodeID, lookupCount)
 }
 
-// describeInode returns a child of parent that caller owns. The kernel has applied the umask.
-func describeInode(parent *node, caller fuse.Caller, unixMode uint32) namespace.NewInode {
-	inode := namespace.NewInode{Mode: decodeMode(unixMode), UID: caller.Uid, GID: caller.Gid}
-	directory := parent.lastSeen.Load()
-	return inode.InheritFrom(directory.mode, directory.gid)
+// describeInode returns an inode that creator owns. The kernel has applied the umask.
+func describeInode(creator fuse.Caller, unixMode uint32) namespace.NewInode {
+	return namespace.NewInode{Mode: decodeMode(unixMode), UID: creator.Uid, GID: creator.Gid}
+}
+
+// describeDirectory returns n as the parent of a creation.
+func (n *node) describeDirectory() namespace.Info {
+	seen := n.lastSeen.Load()
+	return namespace.Info{ID: n.id, Mode: seen.mode, GID: seen.gid}
 }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		return f.requireLocks(parent, in.Pid).Create(ctx, parent.id, name, describeInode(parent, in.Caller, syscall.S_IFDIR|in.Mode))
+		return f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, describeInode(in.Caller, syscall.S_IFDIR|in.Mode))
 	})
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		inode := describeInode(parent, in.Caller, in.Mode)
+		inode := describeInode(in.Caller, in.Mode)
 		inode.Device = uint64(in.Rdev)
-		return f.requireLocks(parent, in.Pid).Create(ctx, parent.id, name, inode)
+		return f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, inode)
 	})
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	return f.handleEntry(interrupt, header, name, out, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		inode := describeInode(parent, header.Caller, syscall.S_IFLNK|0o777)
+		inode := describeInode(header.Caller, syscall.S_IFLNK|0o777)
 		inode.Target = target
-		return f.requireLocks(parent, header.Pid).Create(ctx, parent.id, name, inode)
+		return f.requireLocks(parent, header.Pid).Create(ctx, parent.describeDirectory(), name, inode)
 	})
 }
 
@@ -115,14 +119,14 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handleRemoval(interrupt, header, name, (*client.Volume).Unlink)
+	return f.handleRemoval(interrupt, header, name, (*vfs.Inodes).Unlink)
 }
 
 func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.handleRemoval(interrupt, header, name, (*client.Volume).RemoveDirectory)
+	return f.handleRemoval(interrupt, header, name, (*vfs.Inodes).RemoveDirectory)
 }
 
-func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(*client.Volume, context.Context, format.FileID, string) error) fuse.Status {
+func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHeader, name string, remove func(*vfs.Inodes, context.Context, format.FileID, string) error) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, parent *node) error {
 		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
 			return err

@@ -10,9 +10,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -68,7 +68,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		var occupant nameOccupant
 		for {
 			var history content.WriteHistory
-			info, err := f.requireLocks(parent, in.Pid).Create(ctx, parent.id, name, describeInode(parent, in.Caller, in.Mode))
+			info, err := f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, describeInode(in.Caller, in.Mode))
 			hasEffect := err == nil || in.Flags&syscall.O_TRUNC != 0
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
 				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) || errors.Is(err, content.ErrNameChanged) {
@@ -144,13 +144,13 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 		}
 	}
 	info.Size = 0
-	required := client.Preconditions{History: history, ResolveName: f.newNameResolver(entryKey{parent.id, name}), LockScope: newLockScope(parent, in.Pid)}
+	required := vfs.Checks{History: history, ResolveName: f.newNameResolver(entryKey{parent.id, name}), LockScope: newLockScope(parent, in.Pid)}
 	return info, f.volume.Truncate(ctx, required, info.ID, 0)
 }
 
 func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, "", &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
-		info, sessionHold, err := f.requireLocks(parent, in.Pid).CreateUnlinked(ctx, describeInode(parent, in.Caller, in.Mode))
+		info, sessionHold, err := f.requireLocks(parent, in.Pid).CreateUnlinked(ctx, parent.describeDirectory(), describeInode(in.Caller, in.Mode))
 		if err != nil {
 			return info, err
 		}

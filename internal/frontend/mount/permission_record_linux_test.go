@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -63,7 +64,7 @@ func TestStickyBitIsRechecked(t *testing.T) {
 		require.NoError(t, err)
 		_, err = volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o666, UID: 1001})
 		require.NoError(t, err)
-		f, parent := &fileSystem{volume: buffered.New(volume, false)}, &node{id: format.RootID}
+		f, parent := &fileSystem{volume: buffered.New(vfs.NewInodes(volume), false)}, &node{id: format.RootID}
 		parent.recordAttributes(namespace.Info{Mode: fs.ModeDir | fs.ModeSticky | 0o777, UID: 1002}, new(fuse.Attr))
 		for uid, expected := range map[uint32]error{0: nil, 1001: nil, 1002: nil, 1003: errnoError(syscall.EPERM)} {
 			caller := fuse.Caller{Owner: fuse.Owner{Uid: uid}}

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -28,7 +29,7 @@ func TestRacedCreateFailsAfterRecoveryHasLostItsTruncate(t *testing.T) {
 		require.NoError(t, err)
 		root, err := volume.Stat(ctx, format.RootID)
 		require.NoError(t, err)
-		f := &fileSystem{volume: buffered.New(volume, false), nodes: newNodeTable(root, nil), lifetime: ctx}
+		f := &fileSystem{volume: buffered.New(vfs.NewInodes(volume), false), nodes: newNodeTable(root, nil), lifetime: ctx}
 		f.cache = newPageCache(f)
 		f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 		f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
@@ -43,7 +44,7 @@ func TestRacedCreateFailsAfterRecoveryHasLostItsTruncate(t *testing.T) {
 		request := &wire.ForceRejoinRequest{}
 		for _, node := range cluster.Meta[1:] {
 			node.Crash()
-			node.Disk = vfs.NewCrashableMem()
+			node.Disk = pebblevfs.NewCrashableMem()
 			request.LostMembers = append(request.LostMembers, node.Name)
 		}
 		for _, node := range cluster.Meta {

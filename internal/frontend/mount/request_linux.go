@@ -108,7 +108,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 
 // checkLostContents fails with DataMissing for a file that has only its name left, whose shard reports it as deleted.
 func (f *fileSystem) checkLostContents(ctx context.Context, id format.FileID) error {
-	_, err := f.volume.Volume.Stat(ctx, id)
+	_, err := f.volume.Inodes.Stat(ctx, id)
 	if !errors.Is(err, errcode.DataMissing) {
 		return nil
 	}

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/frontend/prefetch"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -97,7 +97,7 @@ type Server struct {
 
 // Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
 // program, and other users need fusermount3. The caller must call Serve.
-func Mount(ctx context.Context, volume *client.Volume, mountpoint string, options Options) (*Server, error) {
+func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options Options) (*Server, error) {
 	if err := checkMountpoint(mountpoint); err != nil {
 		return nil, err
 	}

@@ -8,14 +8,14 @@ import (
 	"fmt"
 	"runtime"
 
-	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // Server is a mounted volume.
 type Server struct{}
 
 // Mount fails, because only Linux is supported.
-func Mount(context.Context, *client.Volume, string, Options) (*Server, error) {
+func Mount(context.Context, *vfs.Inodes, string, Options) (*Server, error) {
 	return nil, fmt.Errorf("mount on %s: %w", runtime.GOOS, errors.ErrUnsupported)
 }
 

@@ -16,8 +16,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -47,7 +47,7 @@ type snapshotNodeKey struct {
 }
 
 type snapshotNode struct {
-	view                *client.Volume
+	view                *vfs.Inodes
 	info                namespace.Info
 	nodeID, lookupCount uint64
 }
@@ -125,7 +125,7 @@ func (h *snapshotHandler) handleNode(interrupt <-chan struct{}, header *fuse.InH
 
 func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if !isSnapshotNode(header.NodeId) {
-		if header.NodeId == fuse.FUSE_ROOT_ID && name == client.SnapshotsDirectoryName {
+		if header.NodeId == fuse.FUSE_ROOT_ID && name == vfs.SnapshotsDirectoryName {
 			return h.lookUpSnapshotsDirectory(interrupt, header, out)
 		}
 		return h.probeHandler.Lookup(interrupt, header, name, out)

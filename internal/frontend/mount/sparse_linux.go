@@ -8,8 +8,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -58,11 +58,11 @@ func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fus
 		if err := errors.Join(f.cache.stores.waitForFile(ctx, file.id), f.volume.WaitForCommit(ctx, file.id)); err != nil {
 			return err
 		}
-		return seekFile(ctx, f.volume.Volume, file.id, in, out)
+		return seekFile(ctx, f.volume.Inodes, file.id, in, out)
 	})
 }
 
-func seekFile(ctx context.Context, volume *client.Volume, id format.FileID, in *fuse.LseekIn, out *fuse.LseekOut) error {
+func seekFile(ctx context.Context, volume *vfs.Inodes, id format.FileID, in *fuse.LseekIn, out *fuse.LseekOut) error {
 	target := content.SeekData
 	if in.Whence == unix.SEEK_HOLE {
 		target = content.SeekHole

@@ -7,8 +7,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/seal"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -18,7 +18,7 @@ const capacityLifetime = 10 * time.Second
 type capacityCache = atomic.Pointer[capacityReport]
 
 type capacityReport struct {
-	client.Capacity
+	vfs.BlockCapacity
 	expiry time.Time
 }
 

@@ -13,7 +13,7 @@ import (
 // newNameResolver returns the name check for a file that was found under key.
 func (f *fileSystem) newNameResolver(key entryKey) content.NameResolver {
 	return func(ctx context.Context) (format.FileID, error) {
-		info, err := f.volume.Volume.Lookup(ctx, key.parent, key.name)
+		info, err := f.volume.Inodes.Lookup(ctx, key.parent, key.name)
 		return info.ID, err
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -58,7 +58,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 		if err := f.recheckPermission(n, header.Caller, unix.R_OK); err != nil {
 			return err
 		}
-		size, err = copyXAttr(ctx, f.volume.Volume, n.id, name, destination)
+		size, err = copyXAttr(ctx, f.volume.Inodes, n.id, name, destination)
 		return err
 	})
 	return size, status
@@ -66,7 +66,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
 	status = f.handle(interrupt, header, func(ctx context.Context, n *node) (err error) {
-		size, err = copyXAttrNames(ctx, f.volume.Volume, n.id, destination)
+		size, err = copyXAttrNames(ctx, f.volume.Inodes, n.id, destination)
 		return err
 	})
 	return size, status
@@ -104,7 +104,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 	})
 }
 
-func copyXAttr(ctx context.Context, volume *client.Volume, id format.FileID, name string, destination []byte) (uint32, error) {
+func copyXAttr(ctx context.Context, volume *vfs.Inodes, id format.FileID, name string, destination []byte) (uint32, error) {
 	attributes, err := volume.GetExtendedAttributes(ctx, id)
 	if err != nil {
 		return 0, err
@@ -116,7 +116,7 @@ func copyXAttr(ctx context.Context, volume *client.Volume, id format.FileID, nam
 	return copyValue(destination, value)
 }
 
-func copyXAttrNames(ctx context.Context, volume *client.Volume, id format.FileID, destination []byte) (uint32, error) {
+func copyXAttrNames(ctx context.Context, volume *vfs.Inodes, id format.FileID, destination []byte) (uint32, error) {
 	attributes, err := volume.GetExtendedAttributes(ctx, id)
 	if err != nil {
 		return 0, err

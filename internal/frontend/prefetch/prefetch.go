@@ -13,8 +13,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -53,7 +53,7 @@ type directory struct {
 
 // Prefetcher serves one volume, and does nothing without read leases. It is safe for concurrent use.
 type Prefetcher struct {
-	volume *client.Volume
+	volume *vfs.Inodes
 
 	mutex       sync.Mutex
 	directories *simplelru.LRU[format.FileID, *directory]
@@ -66,7 +66,7 @@ type Prefetcher struct {
 }
 
 // New returns a Prefetcher for volume.
-func New(volume *client.Volume) *Prefetcher {
+func New(volume *vfs.Inodes) *Prefetcher {
 	p := &Prefetcher{volume: volume, tasks: map[format.FileID]chan struct{}{}}
 	// These fail only for a size below 1.
 	p.directories, _ = simplelru.NewLRU[format.FileID, *directory](maxDirectories, nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/prefetch"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -53,7 +54,7 @@ func runFixture(t *testing.T, hasLeases bool, test func(*fixture)) {
 		if f.reader = cluster.OpenVolume("reader"); hasLeases {
 			clienttest.EnableReadLeases(f.reader)
 		}
-		f.prefetcher = prefetch.New(f.reader)
+		f.prefetcher = prefetch.New(vfs.NewInodes(f.reader))
 		f.lookupCount.Store(0)
 		test(f)
 	})

@@ -42,7 +42,7 @@ func (w bufferedWriter) WriteAt(data []byte, offset int64) (int, error) {
 func (s *laggingShardScenario) openDescriptor(kind, name string) (syncedWriter, format.FileID) {
 	id := s.createInOtherShard(simcluster.VolumeName, name, nil)
 	if kind != "SDK" {
-		return bufferedWriter{s.Context(), buffered.New(s.volume, kind == "write-back").OpenFile(id, true)}, id
+		return bufferedWriter{s.Context(), buffered.New(vfs.NewInodes(s.volume), kind == "write-back").OpenFile(id, true)}, id
 	}
 	volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 	require.NoError(s, err)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -33,7 +34,7 @@ func TestMountsOfOneProcessStartConcurrently(t *testing.T) {
 		directories = append(directories, directory)
 		starting.Go(func() error {
 			<-start
-			server, err := mount.Mount(ctx, volume, directory, mount.Options{VolumeName: simcluster.VolumeName, Leases: mount.LeasesOff})
+			server, err := mount.Mount(ctx, vfs.NewInodes(volume), directory, mount.Options{VolumeName: simcluster.VolumeName, Leases: mount.LeasesOff})
 			if err == nil {
 				serving.Go(func() error { return server.Serve(ctx) })
 			}

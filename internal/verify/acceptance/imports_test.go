@@ -3,7 +3,11 @@ package acceptance
 import (
 	"go/parser"
 	"go/token"
+	"io/fs"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,6 +39,33 @@ func TestLayersImportOnlyLowerLayers(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A front end may use the value types of the packages below vfs, but none of the types that send requests.
+func TestFrontEndsReachVolumesOnlyThroughVFS(t *testing.T) {
+	t.Parallel()
+	forbiddenImports := []string{modulePath, internalPath + "client", internalPath + "client/session", internalPath + "client/treecopy", internalPath + "protocol/metaclient"}
+	forbiddenNames := regexp.MustCompile(`\b(namespace\.(New)?Tree|content\.(New)?Store|lock\.NewManager|InheritFrom)\b`)
+	var vfsImportCount int
+	require.NoError(t, filepath.WalkDir("../../frontend", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Empty(t, forbiddenNames.FindString(string(source)), path)
+		file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.ImportsOnly)
+		require.NoError(t, err)
+		for _, imported := range file.Imports {
+			importPath := strings.Trim(imported.Path.Value, `"`)
+			require.NotContains(t, forbiddenImports, importPath, path)
+			if importPath == internalPath+"client/vfs" {
+				vfsImportCount++
+			}
+		}
+		return nil
+	}))
+	require.Positive(t, vfsImportCount)
 }
 
 func TestServersImportNoKeyHandling(t *testing.T) {

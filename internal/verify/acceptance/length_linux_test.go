@@ -18,6 +18,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -123,7 +124,7 @@ func TestMountRequestsHideLengthWithinEdgeBlock(t *testing.T) {
 			creator, directory := cluster.OpenVolume("creator"), t.TempDir()
 			volume, err := cluster.Dial("mount", func(config *client.Config) { config.CacheBytes = 256 << 20 }).OpenVolume(t.Context(), simcluster.VolumeName)
 			require.NoError(t, err)
-			server, err := mount.Mount(t.Context(), volume, directory, mount.Options{VolumeName: simcluster.VolumeName, WriteBack: isWriteBack})
+			server, err := mount.Mount(t.Context(), vfs.NewInodes(volume), directory, mount.Options{VolumeName: simcluster.VolumeName, WriteBack: isWriteBack})
 			require.NoError(t, err)
 			ctx, unmount := context.WithCancel(t.Context())
 			var serving, comparing sync.WaitGroup
