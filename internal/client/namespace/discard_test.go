@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
@@ -99,5 +101,26 @@ func TestCreationWithPendingLinkLeavesNoUnnamedContents(t *testing.T) {
 		defer cancel()
 		_, err := writer.Create(ctx, format.RootID, "file", smallFile)
 		require.ErrorIs(t, err, errcode.OutcomeUnknown)
+	})
+}
+
+// A creation starts spare files, which get an inode without a name when they expire.
+func TestSpareFilesInheritNoCondition(t *testing.T) {
+	var expiredCount atomic.Int32
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if change, ok := request.(*wire.ChangeNamespaceRequest); ok && change.GetCreate().GetHoldToken() != 0 {
+			expiredCount.Add(1)
+			assert.Empty(t, change.Conditions)
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		writer := cluster.OpenVolume("writer")
+		writer.EnableSpareFiles()
+		require.NoError(t, writer.ChangeIf(t.Context(), []namespace.EntryCondition{{Parent: format.RootID, Name: "new"}}, func(conditional *client.Volume) error {
+			_, err := conditional.Create(t.Context(), format.RootID, "new", namespace.NewInode{})
+			return err
+		}))
+		time.Sleep(2 * time.Minute)
+		require.Positive(t, expiredCount.Load())
 	})
 }
