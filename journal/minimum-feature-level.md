@@ -48,4 +48,5 @@ the cluster served nothing. `deploy/check_upgrade.sh` passes from 2009b4a.
 | known41-upgrade | 1 | This release serves no commit below level 2. What the second release let exceed a quota is an upgrade step. | `TestClusterServesOnlyFromMinFeatureLevel` |
 | lead2c | Unconfirmed volume: 1. Confirmed volume: an upgrade step | The old release has chosen the key, and only an administrator of the volume can rotate it. | `TestUpgradeRetiresKeyOfUnconfirmedRestore` |
 
-One check of a lower level remains, in `replica.shouldForward`: its fault tests select direct puts with it.
+One check of a lower level remains, in `replica.shouldForward`: its fault tests select direct puts with it. `metaclient` also still reports
+an unknown outcome for a mutation that times out after a redirect, which only older servers needed and which errs on the safe side.

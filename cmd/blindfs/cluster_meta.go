@@ -73,8 +73,7 @@ func newResizeCommand(app *application) *cobra.Command {
 		Use:   "resize [--shards N] [--replicas 3|5]",
 		Short: "Add metadata shards, or change their number of replicas",
 		Long: `Resize starts the change while the cluster serves clients; 'status --wait' waits for the end. Added shards
-take their share of new files, and existing files stay in theirs. Shards cannot be removed, and clients
-of the first release cannot use a cluster with added shards.`,
+take their share of new files, and existing files stay in theirs. Shards cannot be removed.`,
 		Example: "  blindfs cluster resize --shards 29",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {

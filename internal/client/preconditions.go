@@ -29,7 +29,7 @@ func (v *Volume) Require(added Preconditions) *Volume {
 		derived.lockScope = added.LockScope
 		derived.updateGuard()
 	}
-	derived.Store = derived.Store.RequireOfContents(added.History, added.ResolveName)
+	derived.Store = derived.RequireOfContents(added.History, added.ResolveName)
 	if added.ModeGuard != nil {
 		derived.Store = derived.RequireMode(added.ModeGuard)
 	}

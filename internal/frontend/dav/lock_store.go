@@ -73,17 +73,13 @@ func (e *exchange) loadServiceTime() (err error) {
 
 // computeExpiry returns the end of a lock that lasts for timeout from now on.
 func (e *exchange) computeExpiry(timeout time.Duration) lockExpiry {
-	computed := lockExpiry{expiry: time.Now().Add(timeout)}
-	if e.serviceTime > 0 {
-		computed.serviceExpiry = e.serviceTime + timeout
-	}
-	return computed
+	return lockExpiry{expiry: time.Now().Add(timeout), serviceExpiry: e.serviceTime + timeout}
 }
 
 // removeExpired returns the locks of table that have not expired at e.serviceTime, with their expiry by this server's clock.
 func (e *exchange) removeExpired(table lockTable) lockTable {
 	for index, l := range table {
-		if l.serviceExpiry == 0 || e.serviceTime == 0 {
+		if l.serviceExpiry == 0 {
 			continue
 		}
 		table[index].expiry = time.Now().Add(l.serviceExpiry - e.serviceTime)

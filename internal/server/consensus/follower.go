@@ -21,9 +21,9 @@ type follower struct {
 	// contact describes the last message from the peer, and probe the last entries that were sent to it.
 	contact contact
 	probe   appendProbe
-	// isLagging and followsClusterGroup are from the last heartbeat response. An older release sets neither.
+	// isLagging and followsClusterGroup are from the last heartbeat response.
 	isLagging, followsClusterGroup bool
-	// writeTicks is from the last message with hasWriteTicks, and 0 from an older release.
+	// writeTicks is from the last message with hasWriteTicks.
 	writeTicks uint64
 	// deferredAppend and deferredHeartbeat wait for runDeferredSends.
 	deferredAppend, deferredHeartbeat *wire.RaftMessage

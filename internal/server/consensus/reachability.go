@@ -131,7 +131,7 @@ func (n *Node) listUnreachableMembers() (unreachable, late []string) {
 	return unreachable, late
 }
 
-// queryMembersThrough is QueryMembers of the named members through proxy. A proxy of an older release reaches none.
+// queryMembersThrough is QueryMembers of the named members through proxy.
 func (n *Node) queryMembersThrough(proxy *peer, names []string) map[string]*wire.ConsensusStatus {
 	statuses := map[string]*wire.ConsensusStatus{}
 	var mutex sync.Mutex
