@@ -42,6 +42,7 @@ draft, so an append discloses nothing more.
 - A `chmod` of a regular file costs a second commit, and fails without effect while the contents' shard has no quorum.
 - A near client that keeps changing the mode would starve a distant writer, which therefore reserves the inode after three conflicts. I expected that to suffice.
   It did not when each `chmod` set the setuid bit: the writer's own clearing ends its reservation, and the write lasted the test's whole minute. It now fails at the timeout.
+- The mount uses the same guard for callers without `CAP_FSETID`. It fetches the mode once per descriptor, and a batch of write-back is checked at its commit.
 - Below feature level 3 each write fetches the mode, as before.
 
 Known from reading only: a `chmod` that is in flight while the cluster reaches level 3 is not announced to a handle that is opened at that moment. A `force-rejoin`

@@ -20,12 +20,6 @@ func RemoveSetID(mode fs.FileMode) fs.FileMode {
 	return mode &^ fs.ModeSetuid
 }
 
-// GetMode is Stat for the mode alone. It does not depend on the contents of a file, which others may keep changing.
-func (t *Tree) GetMode(ctx context.Context, id format.FileID) (fs.FileMode, error) {
-	info, err := t.statWithoutContents(ctx, id)
-	return info.Mode, err
-}
-
 func (t *Tree) statWithoutContents(ctx context.Context, id format.FileID) (Info, error) {
 	var opened openedInode
 	if !t.leases.View(func(view *readlease.View) bool {
@@ -55,16 +49,21 @@ type SetIDGuard struct {
 	tree *Tree
 	id   format.FileID
 	// checkedVersion is an attribute version without set-ID bits that was read at feature level 3, or 0.
-	checkedVersion atomic.Uint64
+	checkedVersion *atomic.Uint64
 }
 
 // NewSetIDGuard returns the guard of a file that the caller has just looked up.
 func (t *Tree) NewSetIDGuard(ctx context.Context, info Info) *SetIDGuard {
-	g := &SetIDGuard{tree: t, id: info.ID}
+	g := t.ShareSetIDGuard(info.ID, new(atomic.Uint64))
 	if hasLevel, _ := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); hasLevel && info.Mode == RemoveSetID(info.Mode) {
 		g.checkedVersion.Store(info.AttributeVersion)
 	}
 	return g
+}
+
+// ShareSetIDGuard returns a guard for one call through a descriptor. Its calls share checkedVersion, which starts at 0.
+func (t *Tree) ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *SetIDGuard {
+	return &SetIDGuard{t, id, checkedVersion}
 }
 
 // CheckMode implements content.ModeGuard. Below feature level 3, each call fetches the mode.

@@ -2,7 +2,7 @@ package vfs
 
 import (
 	"context"
-	"io/fs"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
@@ -30,11 +30,9 @@ type entryOperations interface {
 // attributeOperations are documented in namespace.Tree.
 type attributeOperations interface {
 	Stat(ctx context.Context, id format.FileID) (namespace.Info, error)
-	GetMode(ctx context.Context, id format.FileID) (fs.FileMode, error)
 	GetLinkCount(ctx context.Context, id format.FileID) (uint32, error)
 	SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error)
-	ClearSetID(ctx context.Context, id format.FileID) (namespace.Info, error)
-	NewSetIDGuard(ctx context.Context, info namespace.Info) *namespace.SetIDGuard
+	ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *namespace.SetIDGuard
 	GetExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, error)
 	SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags namespace.ExtendedAttributeFlags) error
 	RemoveExtendedAttribute(ctx context.Context, id format.FileID, name string) error

@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -42,6 +43,12 @@ func (v *Volume) Inodes() *Inodes { return NewInodes(v.tree) }
 
 // Require returns a view of n with its checks, except those that added sets.
 func (n *Inodes) Require(added Checks) *Inodes { return NewInodes(n.tree.Require(added)) }
+
+// ClearSetID removes the set-ID bits of a file, as a chown must. It changes no file that has none.
+func (n *Inodes) ClearSetID(ctx context.Context, id format.FileID) error {
+	_, err := n.ShareSetIDGuard(id, new(atomic.Uint64)).CheckMode(ctx, 0, 0)
+	return err
+}
 
 // CommitBuffered is Commit for changes whose calls have already returned.
 func (n *Inodes) CommitBuffered(ctx context.Context, id format.FileID, batch content.Batch) error {

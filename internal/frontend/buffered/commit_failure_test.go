@@ -19,7 +19,7 @@ import (
 func TestCloseWithoutFlushRecordsEarlierLoss(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		file := f.file
-		require.NoError(f, file.Buffer(f.Context(), nil, content.NewAppend(f.drawBytes(60*format.BlockSize))))
+		require.NoError(f, file.Buffer(f.Context(), Origin{}, content.NewAppend(f.drawBytes(60*format.BlockSize))))
 		f.setQuota(1)
 		time.Sleep(2 * maxBatchAge)
 		require.NotNil(f, file.getFailure())
@@ -47,20 +47,20 @@ func (f *fixture) reopenAfterFailedFlush() {
 
 func TestFailedCommitFailsTheOpenFiles(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		require.ErrorIs(f, f.file.Buffer(f.Context(), nil, content.NewWrite([]byte("x"), -1)), errcode.InvalidArgument)
+		require.ErrorIs(f, f.file.Buffer(f.Context(), Origin{}, content.NewWrite([]byte("x"), -1)), errcode.InvalidArgument)
 		f.bufferFailingAppend()
 		second := f.volume.OpenFile(f.id, true)
 		time.Sleep(2 * maxBatchAge)
 		_, err := f.volume.Link(f.Context(), nil, f.id, format.RootID, "incomplete", false)
 		require.ErrorIs(f, err, errcode.TooLarge)
 		require.NoError(f, f.other.Truncate(f.Context(), f.id, 0))
-		require.ErrorIs(f, f.file.Buffer(f.Context(), nil, content.NewAppend([]byte("after a gap"))), errcode.TooLarge)
+		require.ErrorIs(f, f.file.Buffer(f.Context(), Origin{}, content.NewAppend([]byte("after a gap"))), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.TooLarge)
 		f.requireWindow(nil, 0, 10)
 
 		reopened := f.volume.OpenFile(f.id, true)
-		require.NoError(f, reopened.Buffer(f.Context(), nil, content.NewAppend([]byte("new"))))
+		require.NoError(f, reopened.Buffer(f.Context(), Origin{}, content.NewAppend([]byte("new"))))
 		require.ErrorIs(f, second.ReportEarlierFailure(), errcode.TooLarge)
 		for _, file := range []*File{second, reopened} {
 			require.NoError(f, file.ReportEarlierFailure())

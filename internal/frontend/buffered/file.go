@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -18,10 +17,12 @@ type File struct {
 	volume *Volume
 	id     format.FileID
 	// buffer is nil for a read-only File, and without write-back.
-	buffer    *writeBuffer
-	history   *content.WriteHistory
-	readAhead readAhead
-	endReads  content.EndReads
+	buffer  *writeBuffer
+	history *content.WriteHistory
+	// checkedMode is shared by the set-ID guards of all changes.
+	checkedMode atomic.Uint64
+	readAhead   readAhead
+	endReads    content.EndReads
 	// unreportedFailure is the next result of ReportEarlierFailure.
 	unreportedFailure atomic.Pointer[commitFailure]
 	// RecordFlushError sets this.
@@ -54,14 +55,16 @@ func (v *Volume) removeFile(f *File) {
 	}
 }
 
-// RequireHistory returns the handle for a change through f that bypasses Apply, and depends on the locks in scope.
-func (f *File) RequireHistory(scope lock.Scope) *vfs.Inodes {
-	return f.volume.Require(f.GetChecks(scope))
+// RequireHistory returns the handle for a change through f that bypasses Apply.
+func (f *File) RequireHistory(origin Origin) *vfs.Inodes {
+	return f.volume.Require(f.GetChecks(origin))
 }
 
 // GetChecks returns those of RequireHistory.
-func (f *File) GetChecks(scope lock.Scope) vfs.Checks {
-	return vfs.Checks{History: f.history, LockScope: scope}
+func (f *File) GetChecks(origin Origin) vfs.Checks {
+	checks := f.volume.buildChecks(origin, f.id, &f.checkedMode)
+	checks.History = f.history
+	return checks
 }
 
 // IncludeCommit is content.WriteHistory.IncludeCommit.
@@ -90,20 +93,20 @@ func (f *File) readCommitted(ctx context.Context, destination []byte, offset int
 }
 
 // Apply commits a change after the file's buffered writes. If it fails, it fails alone. It does not keep the change's data.
-func (f *File) Apply(ctx context.Context, scope lock.Scope, change content.Change) error {
+func (f *File) Apply(ctx context.Context, origin Origin, change content.Change) error {
 	if f.buffer != nil && change.Validate() == nil {
 		defer f.volume.finishSpace(f.countChange(ctx, change))
 	}
-	return f.commitChange(ctx, scope, change)
+	return f.commitChange(ctx, origin, change)
 }
 
-func (f *File) commitChange(ctx context.Context, scope lock.Scope, change content.Change) error {
+func (f *File) commitChange(ctx context.Context, origin Origin, change content.Change) error {
 	if f.buffer != nil {
 		if err := f.Sync(ctx); err != nil {
 			return err
 		}
 	}
-	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetChecks(scope), f.id, change)))
+	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetChecks(origin), f.id, change)))
 }
 
 // Sync commits the file's buffered writes, and fails unless every change that was made through f is durable.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/content"
-	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -34,7 +33,7 @@ func TestWriteThatExceedsQuotaFails(t *testing.T) {
 		f.setQuota(100)
 		data := f.drawBytes(60 * format.BlockSize)
 		f.apply(content.NewAppend(data))
-		require.ErrorIs(f, f.file.Buffer(f.Context(), nil, content.NewAppend(data)), errcode.NoSpace)
+		require.ErrorIs(f, f.file.Buffer(f.Context(), Origin{}, content.NewAppend(data)), errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
 		f.requireCommitted(data)
 	})
@@ -85,13 +84,17 @@ func TestChangePastQuotaFailsAlone(t *testing.T) {
 		return func(f *fixture) error {
 			other := f.createOtherFile(nil)
 			defer other.Close()
-			return other.Buffer(f.Context(), nil, change)
+			return other.Buffer(f.Context(), Origin{}, change)
 		}
 	}
 	for name, call := range map[string]func(*fixture) error{
-		"sparse write":           func(f *fixture) error { return f.file.Buffer(f.Context(), nil, content.NewWrite([]byte("x"), 2*size)) },
-		"synchronous write":      func(f *fixture) error { return f.file.Apply(f.Context(), nil, content.NewWrite([]byte("x"), 2*size)) },
-		"truncate":               func(f *fixture) error { return f.file.Apply(f.Context(), nil, content.NewTruncate(2*size)) },
+		"sparse write": func(f *fixture) error {
+			return f.file.Buffer(f.Context(), Origin{}, content.NewWrite([]byte("x"), 2*size))
+		},
+		"synchronous write": func(f *fixture) error {
+			return f.file.Apply(f.Context(), Origin{}, content.NewWrite([]byte("x"), 2*size))
+		},
+		"truncate":               func(f *fixture) error { return f.file.Apply(f.Context(), Origin{}, content.NewTruncate(2*size)) },
 		"write to other file":    changeOtherFile(content.NewWrite([]byte("x"), size)),
 		"truncate of other file": changeOtherFile(content.NewTruncate(size)),
 	} {
@@ -117,7 +120,7 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 				f.setQuota(uint64(quotaBlocks))
 				f.apply(content.NewAppend([]byte("fetches the free quota")))
 				require.NoError(f, f.other.Truncate(f.Context(), other.id, (quotaBlocks-10)*format.BlockSize))
-				writeErr := f.file.Buffer(f.Context(), nil, content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
+				writeErr := f.file.Buffer(f.Context(), Origin{}, content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
 				require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
 				check := func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) }
 				if quotaBlocks > marginBlocks {
@@ -131,14 +134,14 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 }
 
 func TestWriteReportsLostBatch(t *testing.T) {
-	for name, write := range map[string]func(*File, context.Context, lock.Scope, content.Change) error{"buffered": (*File).Buffer, "synchronous": (*File).Apply} {
+	for name, write := range map[string]func(*File, context.Context, Origin, content.Change) error{"buffered": (*File).Buffer, "synchronous": (*File).Apply} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 				f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
 				f.setQuota(1)
 				require.ErrorIs(f, f.volume.checkComplete(f.Context(), f.id), errcode.NoSpace)
 				f.setQuota(0)
-				require.ErrorIs(f, write(f.file, f.Context(), nil, content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
+				require.ErrorIs(f, write(f.file, f.Context(), Origin{}, content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
 				require.NoError(f, f.volume.checkComplete(f.Context(), f.id))
 			})
 		})
@@ -162,10 +165,10 @@ func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
 		require.True(f, f.volume.bufferedBlocks.TryAcquire(maxBufferedBlocks))
 		result := make(chan error)
 		go func() {
-			result <- f.file.Buffer(f.Context(), nil, content.NewAppend(make([]byte, 60*format.BlockSize)))
+			result <- f.file.Buffer(f.Context(), Origin{}, content.NewAppend(make([]byte, 60*format.BlockSize)))
 		}()
 		time.Sleep(spaceWaitTimeout)
-		require.NoError(f, other.Apply(f.Context(), nil, content.NewTruncate((limitBlocks-30)*format.BlockSize)))
+		require.NoError(f, other.Apply(f.Context(), Origin{}, content.NewTruncate((limitBlocks-30)*format.BlockSize)))
 		f.volume.bufferedBlocks.Release(maxBufferedBlocks)
 		require.ErrorIs(f, <-result, errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
@@ -194,7 +197,7 @@ func TestTruncateFreesQuotaAtOnce(t *testing.T) {
 		defer other.Close()
 		require.NoError(f, f.other.Truncate(f.Context(), other.id, limitBlocks*format.BlockSize))
 		f.setQuota(limitBlocks)
-		require.NoError(f, other.Buffer(f.Context(), nil, content.NewTruncate(0)))
+		require.NoError(f, other.Buffer(f.Context(), Origin{}, content.NewTruncate(0)))
 		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
 		require.NoError(f, f.file.Sync(f.Context()))
 	})
@@ -207,8 +210,8 @@ func TestWriteDoesNotWaitForRefusedWriteOfOtherFile(t *testing.T) {
 		other := f.createOtherFile(nil)
 		defer other.Close()
 		tooLarge, result := content.NewAppend(make([]byte, 100*format.BlockSize)), make(chan error, 1)
-		require.ErrorIs(f, other.Buffer(f.Context(), nil, tooLarge), errcode.NoSpace)
-		go func() { result <- other.Buffer(f.Context(), nil, tooLarge) }()
+		require.ErrorIs(f, other.Buffer(f.Context(), Origin{}, tooLarge), errcode.NoSpace)
+		go func() { result <- other.Buffer(f.Context(), Origin{}, tooLarge) }()
 		time.Sleep(time.Millisecond)
 		f.apply(content.NewAppend(make([]byte, format.BlockSize)))
 		require.Empty(f, result)

@@ -55,7 +55,7 @@ func (f *fixture) drawBytes(size int) []byte {
 
 func (f *fixture) apply(change content.Change) {
 	f.Helper()
-	require.NoError(f, f.file.Buffer(f.Context(), nil, change))
+	require.NoError(f, f.file.Buffer(f.Context(), Origin{}, change))
 }
 
 // requireWindow reads through the File, into a buffer that does not start out as zeros.

@@ -20,7 +20,7 @@ func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 		conflict, lockErr := f.volume.SetLock(f.Context(), f.id, exclusiveLock)
 		require.NoError(f, lockErr)
 		require.Nil(f, conflict)
-		require.NoError(f, f.file.Apply(ctx, nil, content.NewAppend([]byte("synchronous"))))
+		require.NoError(f, f.file.Apply(ctx, Origin{}, content.NewAppend([]byte("synchronous"))))
 		time.Sleep(10 * time.Second)
 
 		f.cluster.Net.Isolate(localHost)

@@ -61,7 +61,7 @@ func TestNothingIsBufferedWhileSecondFileIsOpen(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.apply(content.NewAppend([]byte("1")))
 		second := f.volume.OpenFile(f.id, true)
-		require.NoError(f, second.Buffer(f.Context(), nil, content.NewAppend([]byte("2"))))
+		require.NoError(f, second.Buffer(f.Context(), Origin{}, content.NewAppend([]byte("2"))))
 		f.apply(content.NewAppend([]byte("3")))
 		f.requireCommitted([]byte("123"))
 		require.NoError(f, second.Close())

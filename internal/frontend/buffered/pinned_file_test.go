@@ -44,7 +44,7 @@ func TestPinnedFileAvoidsQueue(t *testing.T) {
 				defer volume.Close(ctx)
 				file := volume.OpenFile(id, true)
 				if isRecalled {
-					require.NoError(t, file.Buffer(ctx, nil, change))
+					require.NoError(t, file.Buffer(ctx, buffered.Origin{}, change))
 				} else {
 					requireNeverQueued(t, pin, func() error { return holder.Commit(ctx, id, content.Batch{change}) })
 				}

@@ -172,26 +172,6 @@ func (v *Volume) Lookup(ctx context.Context, parent format.FileID, name string) 
 	return info, nil
 }
 
-// MarkModeChecked marks a file's buffered writes whose commit has not started, if there are any.
-func (v *Volume) MarkModeChecked(id format.FileID) {
-	if writer := v.findWriter(id); writer != nil {
-		writer.buffer.mutex.Lock()
-		defer writer.buffer.mutex.Unlock()
-		writer.buffer.pending.isModeChecked = len(writer.buffer.pending.batch) > 0
-	}
-}
-
-// IsModeChecked reports whether MarkModeChecked has marked the pending batch of a file.
-func (v *Volume) IsModeChecked(id format.FileID) bool {
-	writer := v.findWriter(id)
-	if writer == nil {
-		return false
-	}
-	writer.buffer.mutex.Lock()
-	defer writer.buffer.mutex.Unlock()
-	return writer.buffer.pending.isModeChecked
-}
-
 // hasOneFile is false without write-back. A second File could be a reader, which would never reach the end of a log
 // whose appends are faster than its reads.
 func (v *Volume) hasOneFile(id format.FileID) bool {

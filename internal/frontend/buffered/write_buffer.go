@@ -29,8 +29,8 @@ const (
 type pendingWrites struct {
 	batch content.Batch
 	space spaceUse
-	// isModeChecked is set by MarkModeChecked.
-	isModeChecked bool
+	// clearsSetID is set if the Origin of any change has it.
+	clearsSetID bool
 }
 
 // writeBuffer holds the uncommitted writes of one File.
@@ -62,25 +62,25 @@ var (
 )
 
 // Buffer is Apply, but returns before the commit if write-back may buffer change. It does not keep the change's data.
-func (f *File) Buffer(ctx context.Context, scope lock.Scope, change content.Change) error {
+func (f *File) Buffer(ctx context.Context, origin Origin, change content.Change) error {
 	if !f.volume.hasOneFile(f.id) || change.IsTruncate() || change.Validate() != nil || change.GetBlockCount() > maxBatchBlocks ||
 		f.volume.HasLostLocks() { // The commit of a batch depends on every lock, and that of Apply only on its caller's.
-		return f.Apply(ctx, scope, change)
+		return f.Apply(ctx, origin, change)
 	}
 	space := f.countChange(ctx, change)
-	err := f.addToBatch(ctx, change, space)
+	err := f.addToBatch(ctx, origin, change, space)
 	if err == nil {
 		return nil
 	}
 	defer f.volume.finishSpace(space)
 	if errors.Is(err, errSpaceLow) {
-		return f.commitChange(ctx, scope, change)
+		return f.commitChange(ctx, origin, change)
 	}
 	return f.recordReport(err)
 }
 
 // addToBatch waits for memory, and for room in the batch.
-func (f *File) addToBatch(ctx context.Context, change content.Change, space spaceUse) (err error) {
+func (f *File) addToBatch(ctx context.Context, origin Origin, change content.Change, space spaceUse) (err error) {
 	memory := f.volume.bufferedBlocks
 	if !memory.TryAcquire(change.GetBlockCount()) {
 		f.volume.startAllCommits()
@@ -89,7 +89,7 @@ func (f *File) addToBatch(ctx context.Context, change content.Change, space spac
 		}
 	}
 	for change = change.Clone(); err == nil; {
-		if err = f.tryAddToBatch(change, space); err == nil {
+		if err = f.tryAddToBatch(origin, change, space); err == nil {
 			return nil
 		} else if errors.Is(err, errBatchFull) {
 			err = f.startCommit(ctx)
@@ -100,7 +100,7 @@ func (f *File) addToBatch(ctx context.Context, change content.Change, space spac
 }
 
 // tryAddToBatch checks the space under the mutex. So a later countSpace that exceeds a limit commits this change first.
-func (f *File) tryAddToBatch(change content.Change, space spaceUse) error {
+func (f *File) tryAddToBatch(origin Origin, change content.Change, space spaceUse) error {
 	b := f.buffer
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -115,6 +115,7 @@ func (f *File) tryAddToBatch(change content.Change, space spaceUse) error {
 		b.timer.Reset(maxBatchAge)
 	}
 	b.pending.batch = append(b.pending.batch, change)
+	b.pending.clearsSetID = b.pending.clearsSetID || origin.ClearsSetID
 	b.pending.space.blockCount += space.blockCount
 	b.pending.space.holeBlockCount += space.holeBlockCount
 	b.minimumSize = getSizeAfter(change, b.minimumSize)
@@ -145,7 +146,7 @@ func (f *File) startCommit(ctx context.Context) error {
 		defer close(ended)
 		defer f.buffer.commitSlot.Release(1)
 		defer v.releaseBatch(pending)
-		if err := f.RequireHistory(lock.IncludeEveryLock).CommitBuffered(v.lifetime, f.id, pending.batch); err != nil {
+		if err := f.RequireHistory(Origin{lock.IncludeEveryLock, pending.clearsSetID}).CommitBuffered(v.lifetime, f.id, pending.batch); err != nil {
 			f.recordFailure(err)
 		}
 		v.recordCommit(f.id)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -135,8 +135,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if err := f.recheckAttributeChange(n, in, change); err != nil {
 			return err
 		}
-		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
-			if err := f.clearSetID(ctx, n, in.Pid); err != nil {
+		if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && !isTruncate {
+			if err := f.requireLocks(n, in.Pid).ClearSetID(ctx, n.id); err != nil {
 				return err
 			}
 		}
@@ -176,13 +176,14 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 		return err
 	}
 	defer n.holdReadsDuringTruncate()()
+	origin := buffered.Origin{LockScope: newLockScope(n, in.Pid), ClearsSetID: in.Valid&fuse.FATTR_KILL_SUIDGID != 0}
 	if handle, ok := in.GetFh(); ok {
-		return f.handles.get(handle).file.Apply(ctx, newLockScope(n, in.Pid), content.NewTruncate(int64(in.Size)))
+		return f.handles.get(handle).file.Apply(ctx, origin, content.NewTruncate(int64(in.Size)))
 	}
 	// A truncate(2) must not fail for the handle's earlier writes.
-	required := vfs.Checks{LockScope: newLockScope(n, in.Pid)}
+	required := f.volume.GetChecks(origin, n.id)
 	if opened := n.takeOpenedHandle(in); opened != nil && !opened.file.MayHaveLostWrites() {
-		required = opened.file.GetChecks(required.LockScope)
+		required = opened.file.GetChecks(origin)
 	}
 	if err := f.recheckPermission(n, in.Caller, fuse.W_OK); err != nil {
 		return err
@@ -217,19 +218,6 @@ func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {
 		change.ModifyTime = &modifyTime
 	}
 	return change
-}
-
-// clearSetID removes the setuid and setgid bits, as a write, truncate or chown must. Doing so here
-// saves the kernel a GETATTR and a GETXATTR before each of them.
-func (f *fileSystem) clearSetID(ctx context.Context, n *node, threadID uint32) error {
-	if mode, err := f.fetchMode(ctx, n); err != nil || mode == namespace.RemoveSetID(mode) {
-		return err
-	}
-	info, err := f.requireLocks(n, threadID).ClearSetID(ctx, n.id)
-	if err == nil {
-		n.recordAttributes(info, new(fuse.Attr))
-	}
-	return err
 }
 
 // Access is sent only without default_permissions, when the caller is root. Root may do everything

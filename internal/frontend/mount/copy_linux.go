@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
 
 const (
@@ -50,14 +51,12 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err == nil {
 			err = f.volume.CheckLocks(ctx, source.id)
 		}
-		if err == nil && in.Uid != 0 {
-			err = f.clearSetID(ctx, destination, in.Pid)
-		}
 		if err != nil || byteCount == 0 {
 			return err
 		}
 		output := f.handles.get(in.FhOut)
-		if err = f.applyChange(ctx, destination, in.Pid, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
+		origin := buffered.Origin{LockScope: newLockScope(destination, in.Pid), ClearsSetID: in.Uid != 0}
+		if err = f.applyChange(ctx, destination, origin, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
 			err = output.file.CheckCommitted(ctx)
 		}
 		if err == nil {

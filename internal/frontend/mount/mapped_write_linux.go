@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -112,7 +113,7 @@ func (c *pageCache) commitWriteback(ctx context.Context, opened *openHandle, w *
 	if err := opened.file.Sync(ctx); err != nil { // The baselines include buffered changes.
 		return err
 	}
-	volume := opened.file.RequireHistory(lock.IncludeEveryLock) // The caller is whoever caused the writeback, not who stored.
+	volume := opened.file.RequireHistory(buffered.Origin{LockScope: lock.IncludeEveryLock}) // The caller is whoever caused the writeback, not who stored.
 	firstBlock := w.firstBlock
 	for part := range slices.Chunk(w.data, content.MaxBatchLength*format.BlockSize) {
 		if err := c.commitStores(ctx, volume, w, firstBlock, part); err != nil {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -138,13 +138,9 @@ func (f *fileSystem) openExisting(ctx context.Context, parent *node, name string
 	if in.Flags&syscall.O_TRUNC == 0 {
 		return info, nil
 	}
-	if info.Mode != namespace.RemoveSetID(info.Mode) && !hasCapability(in.Caller, unix.CAP_FSETID) {
-		if info, err = f.requireLocks(parent, in.Pid).ClearSetID(ctx, info.ID); err != nil {
-			return info, err
-		}
-	}
+	required := f.volume.GetChecks(buffered.Origin{LockScope: newLockScope(parent, in.Pid), ClearsSetID: !hasCapability(in.Caller, unix.CAP_FSETID)}, info.ID)
 	info.Size = 0
-	required := vfs.Checks{History: history, ResolveName: f.newNameResolver(entryKey{parent.id, name}), LockScope: newLockScope(parent, in.Pid)}
+	required.History, required.ResolveName = history, f.newNameResolver(entryKey{parent.id, name})
 	return info, f.volume.Truncate(ctx, required, info.ID, 0)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -24,12 +25,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
 			return err
 		}
-		if in.Uid != 0 {
-			if err := f.clearSetID(ctx, file, in.Pid); err != nil {
-				return err
-			}
-		}
-		volume := f.handles.get(in.Fh).file.RequireHistory(newLockScope(file, in.Pid))
+		volume := f.handles.get(in.Fh).file.RequireHistory(buffered.Origin{LockScope: newLockScope(file, in.Pid), ClearsSetID: in.Uid != 0})
 		offset, length, mayExtend := int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 		if mayExtend {
 			defer f.volume.CountExtension(ctx, file.kernel.getMinimumSize(), in.Offset+in.Length)()

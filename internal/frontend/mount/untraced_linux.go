@@ -60,7 +60,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle,
 		change = content.NewExtension(data, int64(in.Offset))
 	}
 	defer f.volume.CountExtension(ctx, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
-	err := opened.file.RequireHistory(newLockScope(f.nodes.get(in.NodeId), in.Pid)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.openGeneration)
+	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.openGeneration)
 	if errors.Is(err, errcode.Conflict) {
 		return errUntraced
 	}

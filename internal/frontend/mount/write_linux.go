@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
@@ -40,11 +41,6 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
-		if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-			if err := f.clearSetID(ctx, file, in.Pid); err != nil {
-				return err
-			}
-		}
 		err := f.applyWrite(ctx, opened, in, data, position)
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = opened.file.CheckCommitted(ctx)
@@ -60,7 +56,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
 	apply := func(change content.Change) error {
-		return f.applyChange(ctx, f.nodes.get(in.NodeId), in.Pid, opened, change, in.Flags)
+		return f.applyChange(ctx, f.nodes.get(in.NodeId), f.describeWriter(in), opened, change, in.Flags)
 	}
 	if position.remainder != nil {
 		return f.splitCalls.applyLaterPart(opened, in, *position.remainder, data, apply)
@@ -81,11 +77,11 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 
 // applyChange applies a write or append, which write-back may buffer. flags are those of its WRITE request. A file with
 // cached pages is not buffered, because its page faults would hold their page locks during the commit.
-func (f *fileSystem) applyChange(ctx context.Context, file *node, threadID uint32, opened *openHandle, change content.Change, flags uint32) error {
+func (f *fileSystem) applyChange(ctx context.Context, file *node, origin buffered.Origin, opened *openHandle, change content.Change, flags uint32) error {
 	if f.options.WriteBack && !opened.isSynchronous && flags&syscall.O_DSYNC == 0 && !file.kernel.hasCachedPages.Load() {
-		return opened.file.Buffer(ctx, newLockScope(file, threadID), change)
+		return opened.file.Buffer(ctx, origin, change)
 	}
-	return opened.file.Apply(ctx, newLockScope(file, threadID), change)
+	return opened.file.Apply(ctx, origin, change)
 }
 
 func newChange(data []byte, offset uint64, isAppend bool) content.Change {

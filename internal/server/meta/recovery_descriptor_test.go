@@ -32,7 +32,7 @@ type bufferedWriter struct {
 func (w bufferedWriter) Sync() error { return w.file.Sync(w.ctx) }
 
 func (w bufferedWriter) WriteAt(data []byte, offset int64) (int, error) {
-	if err := w.file.Apply(w.ctx, nil, content.NewWrite(data, offset)); err != nil {
+	if err := w.file.Apply(w.ctx, buffered.Origin{}, content.NewWrite(data, offset)); err != nil {
 		return 0, err
 	}
 	return len(data), w.Sync()

@@ -45,7 +45,7 @@ func TestLayersImportOnlyLowerLayers(t *testing.T) {
 func TestFrontEndsReachVolumesOnlyThroughVFS(t *testing.T) {
 	t.Parallel()
 	forbiddenImports := []string{modulePath, internalPath + "client", internalPath + "client/session", internalPath + "client/treecopy", internalPath + "protocol/metaclient"}
-	forbiddenNames := regexp.MustCompile(`\b(namespace\.(New)?Tree|content\.(New)?Store|lock\.NewManager|InheritFrom)\b`)
+	forbiddenNames := regexp.MustCompile(`\b(namespace\.(New)?Tree|content\.(New)?Store|lock\.NewManager|InheritFrom|RemoveSetID)\b`)
 	var vfsImportCount int
 	require.NoError(t, filepath.WalkDir("../../frontend", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
