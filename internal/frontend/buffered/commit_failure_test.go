@@ -101,7 +101,7 @@ func TestDirectoryRenameFailsWhileIncompleteFileHasName(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		_, err := f.other.Create(f.Context(), format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
 		require.NoError(f, err)
-		require.NoError(f, f.createOtherFile(nil).Close())
+		require.NoError(f, f.createOtherFile().Close())
 		f.bufferFailingAppend()
 		require.ErrorIs(f, f.volume.PrepareRename(f.Context(), format.RootID, "directory"), errcode.TooLarge)
 		require.NoError(f, f.volume.PrepareRename(f.Context(), format.RootID, "other"))

@@ -82,7 +82,7 @@ func TestChangePastQuotaFailsAlone(t *testing.T) {
 	const size = (limitBlocks - 30) * format.BlockSize
 	changeOtherFile := func(change content.Change) func(*fixture) error {
 		return func(f *fixture) error {
-			other := f.createOtherFile(nil)
+			other := f.createOtherFile()
 			defer other.Close()
 			return other.Buffer(f.Context(), Origin{}, change)
 		}
@@ -115,7 +115,7 @@ func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
 	for name, quotaBlocks := range map[string]int64{"within margin": marginBlocks, "beyond margin": limitBlocks} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-				other := f.createOtherFile(nil)
+				other := f.createOtherFile()
 				defer other.Close()
 				f.setQuota(uint64(quotaBlocks))
 				f.apply(content.NewAppend([]byte("fetches the free quota")))
@@ -149,8 +149,8 @@ func TestWriteReportsLostBatch(t *testing.T) {
 }
 
 // createOtherFile returns a File that the caller closes.
-func (f *fixture) createOtherFile(data []byte) *File {
-	info, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{Data: data})
+func (f *fixture) createOtherFile() *File {
+	info, err := f.other.Create(f.Context(), format.RootID, "other", namespace.NewInode{})
 	require.NoError(f, err)
 	time.Sleep(quotaLifetime)
 	return f.volume.OpenFile(info.ID, true)
@@ -158,7 +158,7 @@ func (f *fixture) createOtherFile(data []byte) *File {
 
 func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		other := f.createOtherFile(nil)
+		other := f.createOtherFile()
 		defer other.Close()
 		f.setQuota(limitBlocks)
 		// The write waits for memory after its check of the quota.
@@ -193,7 +193,7 @@ func TestCreationsDoNotTakeAcceptedSpace(t *testing.T) {
 
 func TestTruncateFreesQuotaAtOnce(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		other := f.createOtherFile(nil)
+		other := f.createOtherFile()
 		defer other.Close()
 		require.NoError(f, f.other.Truncate(f.Context(), other.id, limitBlocks*format.BlockSize))
 		f.setQuota(limitBlocks)
@@ -207,7 +207,7 @@ func TestTruncateFreesQuotaAtOnce(t *testing.T) {
 func TestWriteDoesNotWaitForRefusedWriteOfOtherFile(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.setQuota(100)
-		other := f.createOtherFile(nil)
+		other := f.createOtherFile()
 		defer other.Close()
 		tooLarge, result := content.NewAppend(make([]byte, 100*format.BlockSize)), make(chan error, 1)
 		require.ErrorIs(f, other.Buffer(f.Context(), Origin{}, tooLarge), errcode.NoSpace)

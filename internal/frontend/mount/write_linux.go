@@ -93,7 +93,7 @@ func newChange(data []byte, offset uint64, isAppend bool) content.Change {
 
 // Fsync has nothing to wait for without write-back, apart from deferred stores.
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
+	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, _ *node) error {
 		if err := f.cache.checkDeferredStores(f.handles.get(in.Fh), true); err != nil {
 			return err
 		}
