@@ -8,7 +8,7 @@ import (
 )
 
 // Every block of an append depends on its offset, so a large one holds the file's lease for its whole upload, and
-// any other append voids that upload. If both cannot finish in time, the large one yields (journal/bugs/hist8-large-append.md).
+// any other append voids that upload. If both cannot finish in time, the large one yields.
 
 var errYielded = errors.New("the lease was given up for other writers")
 

@@ -2,7 +2,7 @@ package mount
 
 // The kernel sends the RELEASE that ends a flock or OFD lock after close(2) has returned, and the FLUSH of the last close
 // equals that of any other. So each FLUSH announces a possible release, and another mount waits for its outcome
-// before it refuses a lock (journal/bugs/known39-flock-and-known33-directory.md).
+// before it refuses a lock.
 
 import (
 	"context"

@@ -1,7 +1,7 @@
 package mount
 
 // The kernel grants a flock of a directory without a request. So before each request the mount looks for such locks in
-// /proc, and takes them in the cluster before it serves their holder (journal/bugs/known39-flock-and-known33-directory.md).
+// /proc, and takes them in the cluster before it serves their holder.
 
 import (
 	"bytes"

@@ -2,7 +2,7 @@ package mount
 
 // A lock on one file often guards others, so a lost lock fences every process that can be acting under it: its holder
 // and the holder's descendants, as in `flock FILE COMMAND`. The kernel forgets the ancestry of an orphan. So a process
-// that may be one is fenced too (journal/bugs/mnt3-lost-lock-misses-orphans.md).
+// that may be one is fenced too.
 
 import (
 	"fmt"

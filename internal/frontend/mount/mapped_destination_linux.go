@@ -16,8 +16,7 @@ import (
 )
 
 // The kernel pins the destination of a direct read before the request, and copies the reply into those pages even if they have
-// been evicted since. So the mount first stores the data itself into each destination that maps a file of this or another mount
-// (journal/bugs/map1-read-into-mapping.md).
+// been evicted since. So the mount first stores the data itself into each destination that maps a file of this or another mount.
 
 // maxStoreAttempts bounds the stores into one page.
 const maxStoreAttempts = 100

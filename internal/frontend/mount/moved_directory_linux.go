@@ -1,8 +1,7 @@
 package mount
 
 // The kernel has one dentry for each directory. To move it to another parent it only tries two locks, which other calls
-// hold for a whole commit. If that fails it repeats the call once, and that lookup must get a new node
-// (journal/bugs/out1-moved-directory-is-stale.md).
+// hold for a whole commit. If that fails it repeats the call once, and that lookup must get a new node.
 
 import (
 	lru "github.com/hashicorp/golang-lru/v2"

@@ -9,8 +9,7 @@ import (
 )
 
 // A thread that lowers the kernel's size later zeroes the rest of the new last page, even if that has newer bytes by then and is in
-// a pipe. So that page is not cached until the size is lowered, and the size is not raised until the thread has finished
-// (journal/bugs/strict3-known40-sendfile.md).
+// a pipe. So that page is not cached until the size is lowered, and the size is not raised until the thread has finished.
 
 // loweringTimeout ends a deadlock between a raise and a probe that waits for a page.
 const loweringTimeout = 2 * time.Second

@@ -1,7 +1,7 @@
 package mount
 
 // O_TRUNC and truncate(2) are a LOOKUP and a SETATTR. If a conditional change takes the file from its name between
-// the two, the SETATTR gets ESTALE, and the kernel repeats the call once. See journal/bugs/trace3-truncate-beside-conditional-change.md.
+// the two, the SETATTR gets ESTALE, and the kernel repeats the call once.
 
 import (
 	"context"

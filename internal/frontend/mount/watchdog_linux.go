@@ -1,7 +1,6 @@
 package mount
 
-// The watchdog is a child process that acts when the mount cannot. It evicts the cached pages before their lease runs out
-// (journal/bugs/known18-stale-mappings.md), and aborts the connection after SIGKILL. A notification can wait in the kernel,
+// The watchdog is a child process that acts when the mount cannot. It evicts the cached pages before their lease runs out, and aborts the connection after SIGKILL. A notification can wait in the kernel,
 // uninterruptibly, for a page that this mount has yet to read or write. Its thread keeps the connection open meanwhile, so the two
 // would wait for each other (journal/kernel-inode.md#sigkill).
 //

@@ -9,7 +9,7 @@ import (
 )
 
 // Each change by another client evicts all pages of a file, so a mapping of a busy file would keep none. The mount therefore
-// takes turns with that client, which last while the mapping loads new pages (journal/bugs/map1-read-into-mapping.md).
+// takes turns with that client, which last while the mapping loads new pages.
 
 // maxTurnDuration bounds a turn, from its beginning.
 const maxTurnDuration = time.Second

@@ -9,7 +9,7 @@ import (
 )
 
 // An operation can be sealed for only four combiners, and then takes a lease of its own. So a combiner is announced
-// to few operations at first, and to more as it commits (journal/bugs/hist10-failed-combiners.md).
+// to few operations at first, and to more as it commits.
 const (
 	initialAnnouncementCredit = 32
 	// announcementCreditFactor is the credit that a combiner gains for each operation that it commits.

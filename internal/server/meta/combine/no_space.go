@@ -9,7 +9,7 @@ import (
 )
 
 // The leader cannot tell which operations fit the remaining space, and a lease for each takes a round trip.
-// This file bounds the number of those leases (journal/bugs/rec4-full-log-blocks-truncate.md).
+// This file bounds the number of those leases.
 const (
 	// maxSoloAttemptCount is the number of operations that may each take a lease to find out whether they fit.
 	maxSoloAttemptCount = 32

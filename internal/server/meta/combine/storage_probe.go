@@ -8,7 +8,7 @@ import (
 
 // A client that reaches no storage quorum blocks the file for about 1 s per lease, and a partition rarely cuts off only
 // one. So for probePeriod after such a lease, clients probe the storage servers, in parallel and outside the queue,
-// before they get a lease (journal/bugs/rec3-cut-off-clients-block-log.md).
+// before they get a lease.
 const probePeriod = 10 * time.Second
 
 // requireProbes starts or extends the probe period.
