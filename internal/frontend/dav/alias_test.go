@@ -2,9 +2,11 @@ package dav
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -56,4 +58,16 @@ func TestLocksCoverNamespaceChangesThroughSymbolicLinks(t *testing.T) {
 	s.requireStatus(http.StatusNoContent, "DELETE", "/alias", "")
 	s.requireStatus(http.StatusLocked, "PUT", "/dir/f", "other")
 	s.requireContent("/dir/f", "kept")
+}
+
+func TestLargeUploadOfLockedFileWithHardLinksIsRefused(t *testing.T) {
+	s := startServerWithLinks(t)
+	token := s.acquireLock(http.StatusOK, "/hard", lockInfo)
+	request := s.newRequest("PUT", "/hard", iotest.ErrReader(io.ErrUnexpectedEOF), "If", token)
+	s.url, request.ContentLength = "", 2<<30
+	response, err := s.sendRequest(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode)
+	s.requireContent("/hard", "kept")
 }

@@ -63,7 +63,7 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	if e.omitsChecksums() {
 		return properties, nil
 	}
-	if attributes := getAttributes(info); e.uploaded == nil && attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks {
+	if attributes := getAttributes(info); attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks {
 		return properties, e.checkChecksumOptional(query, name, "has over 1 GiB of holes")
 	}
 	sums, err := e.loadChecksums(name, info)
@@ -100,9 +100,6 @@ func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason strin
 
 // loadChecksums returns the cached checksums of listed, or else reads its inode, which name may no longer lead to.
 func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksums, err error) {
-	if e.uploaded != nil {
-		return e.uploaded.sums, nil
-	}
 	if cached, isCached := e.cachedChecksums.Get(formatFileTag(listed)); isCached {
 		return cached, nil
 	}

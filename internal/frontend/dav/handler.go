@@ -40,8 +40,6 @@ const (
 	maxReadAheadCount = 32
 	// maxRcloneRecords bounds each kind of record that one request of rclone leaves for a later one.
 	maxRcloneRecords = 1 << 16
-	// maxUploadConnections is small, because the ports of closed connections are used again.
-	maxUploadConnections = 64
 	// maxPathDepth bounds the byte-range locks of one mutation.
 	maxPathDepth   = 1024
 	allowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
@@ -63,9 +61,8 @@ type handler struct {
 	failedLookups *lru.Cache[string, error]
 	// emptyListings has, by path, when rclone last saw no entry in a directory.
 	emptyListings *lru.Cache[string, time.Time]
-	// unverifiedUploads are rclone's, by path. uploadConnections has the remote addresses from which it has uploaded.
+	// unverifiedUploads are rclone's, by path.
 	unverifiedUploads *lru.Cache[string, *uploadedVersion]
-	uploadConnections *lru.Cache[string, struct{}]
 	// refusalTimes has, by path, when the last cleanup of rclone was refused.
 	refusalTimes *lru.Cache[string, time.Time]
 }
@@ -106,10 +103,6 @@ type exchange struct {
 	locks lockTable
 	// resolvedPath is path without symbolic links. It is set for a PROPFIND that has loaded any lock.
 	resolvedPath string
-	// uploaded is set for the PROPFIND of a file by which rclone verifies an upload.
-	uploaded *uploadedVersion
-	// recentTimes is set by loadStableInfos, for rclone.
-	recentTimes timeRange
 	// ownChecksums are those that a PROPFIND has reported for path.
 	ownChecksums *checksums
 	// expectsEmptyDirectory is set on the arrival of a DELETE, which can then wait for an upload.
@@ -124,7 +117,7 @@ func NewHandler(volume *vfs.Volume, password string, logger *slog.Logger) http.H
 		transfers: semaphore.NewWeighted(maxTransferCount), bodyBudget: newBodyBudget(),
 		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
-		uploadConnections: newCache[struct{}](maxUploadConnections), refusalTimes: newCache[time.Time](maxRcloneRecords),
+		refusalTimes:  newCache[time.Time](maxRcloneRecords),
 		failedLookups: newCache[error](maxRcloneRecords),
 	}
 }

@@ -48,5 +48,8 @@ func (e *exchange) applyModifyTime(name string) error {
 	if e.modifyTime.IsZero() {
 		return nil
 	}
+	if e.request.Method == "MOVE" { // It moves a symbolic link itself.
+		return e.volume.Lchtimes(e.ctx, name, time.Time{}, e.modifyTime)
+	}
 	return e.volume.Chtimes(e.ctx, name, time.Time{}, e.modifyTime)
 }

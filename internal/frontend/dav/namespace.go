@@ -138,21 +138,17 @@ func (e *exchange) serveCopyOrMove() error {
 	if err != nil {
 		return err
 	}
-	isLinkMove, err := e.isRcloneLinkMove(source)
-	switch {
-	case err != nil:
-		return err
-	case !isMove || isLinkMove:
+	if isMove {
+		if err := e.checkRcloneMoveSource(source); err != nil {
+			return err
+		}
+		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
+	} else {
 		if err := e.transfers.Acquire(e.ctx, 1); err != nil {
 			return err
 		}
 		defer e.transfers.Release(1)
 		err = e.copyTree(e.copySource, e.destination, source, isRecursive, mayOverwrite)
-		if err == nil && isLinkMove {
-			err = e.volume.RemoveIfUnchanged(e.ctx, e.path, vfs.Preconditions{e.path: source})
-		}
-	default:
-		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
 	}
 	if isMissing(err) {
 		if parent, parentError := e.volume.Stat(e.ctx, path.Dir(e.destination)); parentError == nil && parent.IsDir() {
@@ -172,10 +168,8 @@ func (e *exchange) serveCopyOrMove() error {
 			return err
 		}
 	}
-	if !isMove || isLinkMove || !e.isFromRclone() { // rclone sends the time that it has listed, and a rename keeps the true one.
-		if err := e.applyModifyTime(e.destination); err != nil {
-			return err
-		}
+	if err := e.applyModifyTime(e.destination); err != nil {
+		return err
 	}
 	e.writeMutationStatus(isCreated)
 	return nil

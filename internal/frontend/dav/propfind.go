@@ -253,16 +253,12 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		}
 	} else {
 		add("resourcetype", "")
-		size := info.Size()
-		if e.uploaded != nil {
-			size = e.uploaded.size
-		}
-		add("getcontentlength", strconv.FormatInt(size, 10))
+		add("getcontentlength", strconv.FormatInt(info.Size(), 10))
 		add("getcontenttype", escapeText(getContentType(name)))
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}
 	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
-	add("getlastmodified", e.getReportedTime(info).UTC().Format(http.TimeFormat))
+	add("getlastmodified", info.ModTime().UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
 	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {

@@ -15,7 +15,7 @@ import (
 // recentTimeLimit is how long after the start of a second an edit can still get a time in it, with a margin for clocks.
 const recentTimeLimit = 2 * time.Second
 
-// stableTimeAge is the age from which a time is reported to rclone.
+// stableTimeAge is the age from which no later edit can get a time in the same second.
 const stableTimeAge = recentTimeLimit + time.Second
 
 // checksumsName is the property by which rclone shows that it also compares modification times.
@@ -50,49 +50,27 @@ func (e *exchange) checkRcloneListingPath(info fs.FileInfo) error {
 	return nil
 }
 
-// timeRange has the whole seconds between its bounds, which it excludes. The zero value is empty.
-type timeRange struct{ after, before time.Time }
-
-func (r timeRange) containsTimeOf(info fs.FileInfo) bool {
-	second := info.ModTime().Truncate(time.Second)
-	return info.Mode().IsRegular() && second.After(r.after) && second.Before(r.before)
-}
-
 // loadStableInfos returns the result of load. If rclone would get a time that a later version can have too, it waits
 // until that time is stableTimeAge old, and calls load once more.
 func (e *exchange) loadStableInfos(load func() ([]fs.FileInfo, error)) ([]fs.FileInfo, error) {
-	if !e.isFromRclone() || e.isUploadVerification() {
+	lastStableTime := time.Now().Add(-stableTimeAge).Truncate(time.Second)
+	infos, err := load()
+	if err != nil || !e.isFromRclone() {
+		return infos, err
+	}
+	latest, futureTime := lastStableTime, time.Now().Add(recentTimeLimit)
+	for _, info := range infos {
+		if second := info.ModTime().Truncate(time.Second); info.Mode().IsRegular() && second.After(latest) && second.Before(futureTime) {
+			latest = second
+		}
+	}
+	if latest.Equal(lastStableTime) {
+		return infos, nil
+	}
+	select {
+	case <-time.After(time.Until(latest.Add(stableTimeAge))):
 		return load()
+	case <-e.ctx.Done():
+		return nil, e.ctx.Err()
 	}
-	for hasWaited := false; ; hasWaited = true {
-		lastStableTime := time.Now().Add(-stableTimeAge).Truncate(time.Second)
-		infos, err := load()
-		if err != nil {
-			return nil, err
-		}
-		e.recentTimes = timeRange{lastStableTime, time.Now().Add(recentTimeLimit)}
-		var latest time.Time
-		for _, info := range infos {
-			if e.recentTimes.containsTimeOf(info) && info.ModTime().After(latest) {
-				latest = info.ModTime()
-			}
-		}
-		if hasWaited || latest.IsZero() {
-			return infos, nil
-		}
-		select {
-		case <-time.After(time.Until(latest.Truncate(time.Second).Add(stableTimeAge))):
-		case <-e.ctx.Done():
-			return nil, e.ctx.Err()
-		}
-	}
-}
-
-// getReportedTime gives a file that has changed during the wait of loadStableInfos the last stable time. Because of that
-// wait, it exceeds the time in every earlier response, and no later version can have it.
-func (e *exchange) getReportedTime(info fs.FileInfo) time.Time {
-	if e.recentTimes.containsTimeOf(info) {
-		return e.recentTimes.after
-	}
-	return info.ModTime()
 }

@@ -79,8 +79,7 @@ func TestDelayedCleanupKeepsAnotherRclonesUpload(t *testing.T) {
 		s.uploadAfterFailure("/expired")
 		time.Sleep(11 * time.Minute)
 		s.deleteOnOtherConnection("/expired")
-		contents := s.readIfExists("/expired")
-		knownbug.ExpectFailure(t, "dav8", func(t require.TestingT) { require.Equal(t, "new", contents) })
+		s.requireRestorable("/expired", "new")
 	})
 }
 
@@ -96,5 +95,39 @@ func TestRcloneDeletesItsUploadAfterEarlierFailure(t *testing.T) {
 		expectDeletion(s.sendAsRclone("DELETE", "/early"))
 		time.Sleep(verificationTimeout)
 		expectDeletion(s.deleteOnOtherConnection("/late")) // One process can have several.
+	})
+}
+
+func TestRcloneSucceedsWhereNothingWouldBeLost(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		expectSuccess := func(status int) {
+			knownbug.ExpectFailure(t, "dav5", func(t require.TestingT) { require.Less(t, status, http.StatusMultipleChoices) })
+		}
+		expectSuccess(s.sendAsRclone("PROPFIND", "/", "Depth", "1")) // It has no vendor.
+
+		s.requireStatus(http.StatusCreated, "PUT", "/brief", "old")
+		require.Equal(t, http.StatusBadRequest, <-s.startRequest("PUT", "/brief", iotest.ErrReader(io.ErrUnexpectedEOF), "User-Agent", rcloneAgent))
+		time.Sleep(5 * time.Minute) // That rclone was killed, so it has sent no DELETE.
+		expectSuccess(s.sendAsRclone("DELETE", "/brief"))
+
+		s.requireStatus(http.StatusCreated, "PUT", "/job", "TODO", "User-Agent", rcloneAgent)
+		require.True(s, s.verifyAsRclone("/job", "TODO"))
+		s.appendOutsideWebDAV("/job", " comment")
+		s.describeForRclone("/job")
+		expectSuccess(s.sendAsRclone("DELETE", "/job")) // This is rclone deletefile.
+
+		for _, status := range []int{http.StatusCreated, http.StatusNoContent} {
+			s.requireStatus(status, "PUT", "/repeated", "TODO", "User-Agent", rcloneAgent)
+			s.describeOnOtherConnection("/repeated")
+		}
+		require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/repeated"))
+
+		s.requireStatus(http.StatusCreated, "MKCOL", "/links", "")
+		require.NoError(t, s.volume.Symlink(s.Context(), "/", "/links/root"))
+		expectSuccess(s.sendAsRclone("PUT", "/links/root/new"))
+
+		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/links/", owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
+		time.Sleep(time.Minute)
+		expectSuccess(s.sendAsRclone("DELETE", "/links/")) // This is rclone purge.
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // rclone takes the name of a directory for free if its source is a file.
@@ -23,15 +21,14 @@ func TestRcloneReplacesNoDirectory(t *testing.T) {
 	s.requireStatus(http.StatusMethodNotAllowed, "MKCOL", "/dir/", "", "User-Agent", rcloneAgent) // rclone takes this for success.
 }
 
-func TestRcloneVerifiesNoCopyAgainstALaterWrite(t *testing.T) {
+func TestEditedCopyThatRcloneDeletesIsRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
 		s.describeForRclone("/source")
 		require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/job"))
 		s.appendOutsideWebDAV("/job", " comment")
 		s.verifyAsRclone("/job", "TODO")
-		contents := s.readIfExists("/job")
-		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
+		s.requireRestorable("/job", "TODO comment")
 	})
 }
 
@@ -47,7 +44,7 @@ func TestRcloneDeletesRepeatedCopy(t *testing.T) {
 	})
 }
 
-func TestRcloneKeepsCopyOfAChangedSource(t *testing.T) {
+func TestCopyOfAChangedSourceIsRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
 		s.requireStatus(http.StatusCreated, "PUT", "/backup", "old")
@@ -56,12 +53,11 @@ func TestRcloneKeepsCopyOfAChangedSource(t *testing.T) {
 		if s.sendAsRclone("COPY", "/source", "Destination", "/backup") == http.StatusNoContent {
 			s.verifyAsRclone("/backup", "TODO")
 		}
-		contents := s.readIfExists("/backup")
-		knownbug.ExpectFailure(t, "remote3", func(t require.TestingT) { require.Contains(t, []string{"old", "TODO", "TODO comment"}, contents) })
+		s.requireRestorable("/backup", "TODO comment", "old")
 	})
 }
 
-func TestRcloneWithoutChecksumsVerifiesNoCopyAgainstALaterWrite(t *testing.T) {
+func TestResizedCopyThatRcloneDeletesIsRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/source", "TODO")
 		require.Equal(s, http.StatusCreated, s.sendAsRclone("COPY", "/source", "Destination", "/unhashed", omitChecksumsHeader, "1"))
@@ -70,8 +66,7 @@ func TestRcloneWithoutChecksumsVerifiesNoCopyAgainstALaterWrite(t *testing.T) {
 		if !strings.Contains(body, "getcontentlength>4<") {
 			s.sendAsRclone("DELETE", "/unhashed", omitChecksumsHeader, "1")
 		}
-		contents := s.readIfExists("/unhashed")
-		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
+		s.requireRestorable("/unhashed", "TODO comment")
 	})
 }
 

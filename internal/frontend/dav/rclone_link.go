@@ -48,20 +48,16 @@ func (e *exchange) checkRcloneDeletionPath() error {
 	return nil
 }
 
-// isRcloneLinkMove reports whether rclone moves a symbolic link, which it takes for the file that source describes.
-// The destination must get those contents: a moved link can dangle, and rclone has deleted the old destination by now.
-func (e *exchange) isRcloneLinkMove(source fs.FileInfo) (bool, error) {
-	if !e.isFromRclone() || e.request.Method != "MOVE" {
-		return false, nil
+// checkRcloneMoveSource refuses rclone's MOVE of a symbolic link that leads to the directory source.
+func (e *exchange) checkRcloneMoveSource(source fs.FileInfo) error {
+	if !e.isFromRclone() || !source.IsDir() {
+		return nil
 	}
 	entry, err := e.volume.Lstat(e.ctx, e.path)
 	if err != nil || entry.Mode().Type() != fs.ModeSymlink {
-		return false, err
+		return err
 	}
-	if source.IsDir() {
-		return false, newStatusError(http.StatusForbidden, "%q is a symbolic link, which rclone takes for a directory; move it with blindfs mv", e.path)
-	}
-	return true, nil
+	return newStatusError(http.StatusForbidden, "%q is a symbolic link, which rclone takes for a directory; move it with blindfs mv", e.path)
 }
 
 func newLinkError(name, resolved string) error {

@@ -62,13 +62,26 @@ func TestRcloneMoveThroughSymbolicLinkKeepsDestination(t *testing.T) {
 	s.requireContent("/other/link", "kept")
 }
 
-func TestRcloneMovesContentsOfSymbolicLink(t *testing.T) {
+func TestRcloneMovesSymbolicLinkItself(t *testing.T) {
 	s := startServerWithLinks(t)
 	require.NoError(t, s.volume.Symlink(t.Context(), "f", "/dir/current"))
 	s.requireStatus(http.StatusCreated, "MOVE", "/dir/current", "", "Destination", "/moved", "User-Agent", rcloneAgent, modifyTimeHeader, "1700000000")
-	s.requireContent("/moved", "kept")
-	require.EqualValues(t, 1700000000, s.getStoredTime("/moved"))
+	target, err := s.volume.Readlink(t.Context(), "/moved")
+	require.NoError(t, err)
+	require.Equal(t, "f", target)
 	s.requireContent("/dir/f", "kept")
 	s.requireStatus(http.StatusNotFound, "GET", "/dir/current", "")
 	s.requireStatus(http.StatusForbidden, "MOVE", "/alias/", "", "Destination", "/other/moved/", "User-Agent", rcloneAgent)
+}
+
+// These are the requests of rclone moveto from a file to a symbolic link to it. It takes the link for a complete copy.
+func TestSourceOfRcloneMoveToItsLinkIsRestorable(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/real", "100")
+		require.NoError(t, s.volume.Symlink(s.Context(), "real", "/alias"))
+		s.describeForRclone("/real")
+		s.describeForRclone("/alias")
+		require.Equal(s, http.StatusNoContent, s.sendAsRclone("DELETE", "/real"))
+		s.requireRestorable("/real", "100")
+	})
 }

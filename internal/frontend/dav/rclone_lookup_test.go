@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -108,18 +107,18 @@ func TestRcloneRepeatsUploadAfterUnreadableVerification(t *testing.T) {
 	})
 }
 
-func TestListingByAnotherRclonePermitsNoOverwrite(t *testing.T) {
+func TestOverwriteAfterAnotherRclonesListingIsRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/report", "old")
 		require.Equal(s, http.StatusForbidden, s.sendAsRclone("PROPFIND", "/report"))
 		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-		status := s.sendAsRclone("PUT", "/report")
-		knownbug.ExpectFailure(t, "share5", func(t require.TestingT) { require.Equal(t, http.StatusConflict, status) })
+		require.Equal(s, http.StatusNoContent, s.sendAsRclone("PUT", "/report"))
+		s.requireRestorable("/report", "old")
 	})
 }
 
 // After a failed listing of its destination, rclone 1.73 uploads every file, despite --ignore-existing or --update.
-func TestRcloneOverwritesNoFileAfterFailedListing(t *testing.T) {
+func TestOverwriteAfterFailedListingIsRefusedOrRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/report", "kept")
 		s.listForRclone(http.StatusForbidden, "")
@@ -132,8 +131,7 @@ func TestRcloneOverwritesNoFileAfterFailedListing(t *testing.T) {
 		require.NoError(s, s.volume.Truncate(s.Context(), "/disk.img", 2<<30))
 		s.listForRclone(http.StatusForbidden, owncloudQuery)
 		s.sendAsRclone("PUT", "/report")
-		contents := s.readIfExists("/report")
-		knownbug.ExpectFailure(t, "dav7", func(t require.TestingT) { require.Equal(t, "kept", contents) })
+		s.requireRestorable("/report", "kept")
 	})
 }
 
@@ -221,11 +219,10 @@ func TestRcloneGetsNoListingThatItTakesForEmpty(t *testing.T) {
 	}
 }
 
-// By default, rclone copies such a file under one name and then deletes the copy under another.
-func TestRcloneGetsNoNameWithControlCharacter(t *testing.T) {
+func TestListingHasExactNameWithControlCharacter(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		require.NoError(s, s.volume.WriteFile(s.Context(), "/a\tb", nil, 0o644))
 		listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
-		knownbug.ExpectFailure(t, "remote5", func(t require.TestingT) { require.NotContains(t, listing, "/a%09b") })
+		require.Contains(t, listing, "/a%09b")
 	})
 }

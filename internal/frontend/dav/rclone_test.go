@@ -83,7 +83,7 @@ func TestRcloneGetsChecksum(t *testing.T) {
 func formatSHA1(contents string) string { return fmt.Sprintf("SHA1:%x", sha1.Sum([]byte(contents))) }
 
 // rclone deletes its upload if the next PROPFIND of that file has another size or checksum.
-func TestRcloneVerifiesNoUploadAgainstALaterWrite(t *testing.T) {
+func TestRcloneVerificationSeesAndKeepsALaterWrite(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		for index, edit := range []string{"DONE", "TODO comment"} {
 			for _, depth := range []string{"0", "1"} {
@@ -93,11 +93,11 @@ func TestRcloneVerifiesNoUploadAgainstALaterWrite(t *testing.T) {
 				require.Contains(s, s.listForRclone(http.StatusMultiStatus, owncloudQuery), formatSHA1(edit))
 				other, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", name, owncloudQuery, "Depth", depth)
 				require.Contains(s, other, formatSHA1(edit), "another program gets the current version")
-				for _, expected := range []string{"TODO", edit} {
-					body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", name, owncloudQuery, "Depth", depth, "User-Agent", rcloneAgent)
-					require.Contains(s, body, formatSHA1(expected))
-					require.Contains(s, body, fmt.Sprintf("getcontentlength>%d<", len(expected)))
-				}
+				body, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", name, owncloudQuery, "Depth", depth, "User-Agent", rcloneAgent)
+				require.Contains(s, body, formatSHA1(edit))
+				require.Contains(s, body, fmt.Sprintf("getcontentlength>%d<", len(edit)))
+				require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", name))
+				s.requireContent(name, edit)
 			}
 		}
 	})
@@ -255,9 +255,10 @@ func TestLookupByAnotherRcloneKeepsEditedUpload(t *testing.T) {
 		require.Contains(s, s.describeOnOtherConnection("/job"), formatSHA1("TODO"))
 		s.appendOutsideWebDAV("/job", " comment")
 		require.Contains(s, s.describeOnOtherConnection("/job"), formatSHA1("TODO comment"))
-		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO"))
+		require.Contains(s, s.describeForRclone("/job"), formatSHA1("TODO comment"))
+		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/job"))
 
-		// A second uploading rclone gets the answer that is meant for the first.
+		// The first lookup is that of a second uploading rclone.
 		s.requireStatus(http.StatusCreated, "PUT", "/other", "TODO", "User-Agent", rcloneAgent)
 		s.describeForRclone("/other")
 		s.appendOutsideWebDAV("/other", " comment")
@@ -278,4 +279,43 @@ func TestVerificationOnNewConnectionDeletesNoEdit(t *testing.T) {
 			s.requireStatus(expectedStatus, "DELETE", name, "", "User-Agent", rcloneAgent)
 		}
 	})
+}
+
+// sendAsRclone returns the status of a request without a body.
+func (s *testServer) sendAsRclone(method, path string, headers ...string) int {
+	return <-s.startRequest(method, path, http.NoBody, append(headers, "User-Agent", rcloneAgent)...)
+}
+
+// readIfExists returns the contents of path, or "" if it is missing.
+func (s *testServer) readIfExists(path string) string {
+	contents, err := s.volume.ReadFile(s.Context(), path)
+	if !isMissing(err) {
+		require.NoError(s, err)
+	}
+	return string(contents)
+}
+
+// verifyAsRclone ends a transfer as rclone does: it sends a DELETE unless path has the checksum of sourceContents.
+func (s *testServer) verifyAsRclone(path, sourceContents string) (isVerified bool) {
+	if isVerified = strings.Contains(s.describeForRclone(path), formatSHA1(sourceContents)); !isVerified {
+		s.sendAsRclone("DELETE", path)
+	}
+	return isVerified
+}
+
+// requireRestorable restores the trash's versions of path, which must have the expected contents, newest first.
+func (s *testServer) requireRestorable(path string, expected ...string) {
+	s.Helper()
+	time.Sleep(time.Minute) // Without the trash, a removed file is reclaimed by then.
+	entries, err := s.volume.ListTrash(s.Context())
+	require.NoError(s, err)
+	var actual []string
+	for _, entry := range entries {
+		if entry.Path == path {
+			restored, err := s.volume.RestoreTrash(s.Context(), entry.ID, fmt.Sprint("/restored", entry.ID))
+			require.NoError(s, err)
+			actual = append(actual, s.readIfExists(restored.Path))
+		}
+	}
+	require.Equal(s, expected, actual)
 }

@@ -2,15 +2,12 @@ package dav
 
 import (
 	"net/http"
-	"os"
 	"regexp"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 var listedTimePattern = regexp.MustCompile(`/ledger<.*?getlastmodified>([^<]+)<`)
@@ -41,45 +38,6 @@ func TestRcloneGetsAnotherTimeForEachVersion(t *testing.T) {
 				require.Equal(t, info.ModTime().UTC().Format(http.TimeFormat), listedTime)
 			}
 		}
-	})
-}
-
-func TestRcloneGetsAnotherTimeInEachListingOfABusyFile(t *testing.T) {
-	runWithSimulatedServer(t, func(s *testServer) {
-		file, err := s.volume.OpenFile(s.Context(), "/ledger", os.O_WRONLY|os.O_CREATE, 0o644)
-		require.NoError(t, err)
-		defer file.Close()
-		var listedTimes []string
-		for _, path := range []string{"/", "/", "/ledger", "/ledger", "/"} {
-			start, listedTime := time.Now(), make(chan string, 1)
-			go func() { listedTime <- s.getTimeForRclone(path) }()
-			for isListed := false; !isListed; isListed = len(listedTime) > 0 {
-				time.Sleep(70 * time.Millisecond)
-				_, err := file.WriteAt([]byte("100"), 0)
-				require.NoError(t, err)
-				require.Less(t, time.Since(start), 4*time.Second)
-			}
-			actual := <-listedTime
-			require.NotContains(t, listedTimes, actual)
-			listedTimes = append(listedTimes, actual)
-		}
-		require.NotContains(t, listedTimes, s.getTimeForRclone("/"), "the last write follows the last listing")
-	})
-}
-
-// The source gets an edit of equal size within the second of the uploaded version. rclone copies it only if the times differ.
-func TestRcloneSyncCopiesEditInSecondOfUpload(t *testing.T) {
-	runWithSimulatedServer(t, func(s *testServer) {
-		sleepUntilFraction(time.Millisecond)
-		sourceTime := time.Now().UTC()
-		headers := []string{"User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(sourceTime.Unix(), 10)}
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", headers...)
-		require.True(s, s.verifyAsRclone("/ledger", "100"))
-		if editTime := time.Now().UTC(); s.getTimeForRclone("/") != editTime.Format(http.TimeFormat) {
-			s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", headers...)
-		}
-		contents := s.readIfExists("/ledger")
-		knownbug.ExpectFailure(t, "known10", func(t require.TestingT) { require.Equal(t, "900", contents) })
 	})
 }
 
@@ -127,27 +85,40 @@ func TestRcloneUploadKeepsRecentTime(t *testing.T) {
 	})
 }
 
-// rclone sends the time from its listing, which can be early or precede an edit.
-func TestRcloneMoveKeepsTime(t *testing.T) {
+func TestRcloneGetsTrueTimeOfABusyFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		sleepUntilFraction(time.Millisecond)
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		response := make(chan string, 1)
+		go func() { response <- s.getTimeForRclone("/") }()
+		time.Sleep(recentTimeLimit)
+		s.appendOutsideWebDAV("/ledger", " 900")
+		listedTime, err := http.ParseTime(<-response)
+		require.NoError(s, err)
+		expected := s.getStoredTime("/ledger")
+		require.Equal(t, expected, listedTime.Unix())
+	})
+}
+
+func TestRcloneMoveAppliesAcceptedTime(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
-		expected := s.getStoredTime("/ledger")
-		require.Equal(s, http.StatusCreated, s.sendAsRclone("MOVE", "/ledger", "Destination", "/moved", modifyTimeHeader, strconv.FormatInt(expected-3, 10)))
+		expected := s.getStoredTime("/ledger") - 3
+		_, header := s.requireStatus(http.StatusCreated, "MOVE", "/ledger", "", "Destination", "/moved", "User-Agent", rcloneAgent, modifyTimeHeader, strconv.FormatInt(expected, 10))
+		require.Equal(s, "accepted", header.Get(modifyTimeHeader))
 		require.Equal(s, expected, s.getStoredTime("/moved"))
 	})
 }
 
-// If only the source's time has changed, rclone 1.73 sets it by a PROPPATCH. An edit of equal size follows in that second.
-func TestRcloneSyncCopiesEditInSecondOfTimeUpdate(t *testing.T) {
+// WebDAV has whole seconds, so only --checksum lets rclone find an edit that keeps the size and the second.
+func TestChecksumSeparatesVersionsOfEqualSizeAndTime(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100", modifyTimeHeader, "1")
-		sleepUntilFraction(time.Millisecond)
-		update := `<propertyupdate xmlns="DAV:"><set><prop><lastmodified>` + strconv.FormatInt(time.Now().Unix(), 10) + `</lastmodified></prop></set></propertyupdate>`
-		s.requireStatus(http.StatusMultiStatus, "PROPPATCH", "/ledger", update, "User-Agent", rcloneAgent)
-		if editTime := time.Now().UTC(); s.getTimeForRclone("/") != editTime.Format(http.TimeFormat) {
-			s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "900", "User-Agent", rcloneAgent)
+		sourceTime := time.Now().UTC()
+		for _, contents := range []string{"100", "900"} {
+			require.NoError(s, s.volume.WriteFile(s.Context(), "/ledger", []byte(contents), 0o644))
+			require.NoError(s, s.volume.Chtimes(s.Context(), "/ledger", sourceTime, sourceTime))
+			require.Equal(s, sourceTime.Format(http.TimeFormat), s.getTimeForRclone("/"))
+			require.Contains(s, s.listForRclone(http.StatusMultiStatus, owncloudQuery), formatSHA1(contents))
 		}
-		contents := s.readIfExists("/ledger")
-		knownbug.ExpectFailure(t, "remote6", func(t require.TestingT) { require.Equal(t, "900", contents) })
 	})
 }

@@ -1,8 +1,7 @@
 package dav
 
 // rclone verifies an upload by a PROPFIND of the file. It takes another client's later write for corruption, deletes the
-// file, and uploads it again. So that one request gets the size and checksums of the uploaded body. Only its connection
-// tells it from another rclone's lookup. If it comes on a new one and finds the file changed, the DELETE is refused.
+// file, and uploads it again. So if a lookup finds a recent upload changed, the next DELETE is refused.
 
 import (
 	"errors"
@@ -22,16 +21,16 @@ type uploadedVersion struct {
 	size int64
 	sums checksums
 	time time.Time
-	// isReported is set once a lookup has got this version, and isDisputed once one has found another.
-	isReported, isDisputed atomic.Bool
+	// isDisputed is set once a lookup has found another version.
+	isDisputed atomic.Bool
 	// hasLookup is set once any lookup of the path has been answered.
 	hasLookup atomic.Bool
 }
 
-// canAwaitVerification holds briefly after a report too, because another uploading rclone can have got that.
+// canAwaitVerification holds briefly after a lookup too, because that can have been another rclone's.
 func (u *uploadedVersion) canAwaitVerification() bool {
 	age := time.Since(u.time)
-	return age < verificationTimeout || !u.isReported.Load() && age < failedUploadLifetime
+	return age < verificationTimeout || !u.hasLookup.Load() && age < failedUploadLifetime
 }
 
 // hashedBody fails at its end if it differs from checksumHeader, because rclone would delete that upload as corrupt,
@@ -76,11 +75,10 @@ func (e *exchange) hashBody() (describe func() *uploadedVersion) {
 
 // recordUpload keeps version for the next PROPFIND of e.path. Of two concurrent uploads, one will fail its verification.
 func (e *exchange) recordUpload(version *uploadedVersion) {
-	if earlier, isFound := e.unverifiedUploads.Peek(e.path); isFound && !earlier.isReported.Load() && time.Since(earlier.time) < verificationTimeout {
+	if earlier, isFound := e.unverifiedUploads.Peek(e.path); isFound && !earlier.hasLookup.Load() && time.Since(earlier.time) < verificationTimeout {
 		e.refuseNextDeletion()
 	}
 	e.unverifiedUploads.Add(e.path, version)
-	e.uploadConnections.Add(e.request.RemoteAddr, struct{}{})
 }
 
 func (e *exchange) refuseNextDeletion() {
@@ -105,20 +103,10 @@ func (e *exchange) removeUploadRecords(name string) {
 	}
 }
 
-// isUploadVerification reports whether this PROPFIND is the one that gets the uploaded version of e.path.
-func (e *exchange) isUploadVerification() bool {
-	upload, isFound := e.unverifiedUploads.Peek(e.path)
-	return isFound && time.Since(upload.time) < verificationTimeout && e.uploadConnections.Contains(e.request.RemoteAddr) && !upload.isReported.Load()
-}
-
 // describeOwnResource is describeResource for the request's path, which can be the verification of an upload.
 func (e *exchange) describeOwnResource(info fs.FileInfo, query propertyQuery) (string, error) {
 	upload, isFound := e.unverifiedUploads.Peek(e.path)
 	if !isFound || !e.isFromRclone() || !info.Mode().IsRegular() || !upload.canAwaitVerification() {
-		return e.describeResource(e.path, info, query)
-	}
-	if e.isUploadVerification() && !upload.isReported.Swap(true) {
-		e.uploaded = upload
 		return e.describeResource(e.path, info, query)
 	}
 	description, err := e.describeResource(e.path, info, query)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,15 +12,15 @@ import (
 )
 
 // These are the requests of rclone move out of the volume.
-func TestRcloneMoveKeepsWriteDuringDownload(t *testing.T) {
+func TestWriteDuringRcloneMoveIsRestorable(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
 		s.describeForRclone("/ledger")
 		downloaded, _ := s.requireStatus(http.StatusOK, "GET", "/ledger", "", "User-Agent", rcloneAgent)
 		s.appendOutsideWebDAV("/ledger", " 900")
 		s.sendAsRclone("DELETE", "/ledger")
-		copies := []string{downloaded, s.readIfExists("/ledger")}
-		knownbug.ExpectFailure(t, "remote9", func(t require.TestingT) { require.Contains(t, copies, "100 900") })
+		require.Equal(s, "100", downloaded)
+		s.requireRestorable("/ledger", "100 900")
 	})
 }
 
@@ -53,20 +54,6 @@ func TestRcloneReadsRangeOfChangedFile(t *testing.T) {
 	})
 }
 
-func TestRcloneWithoutChecksumsReadsRangesOfOneVersion(t *testing.T) {
-	runWithSimulatedServer(t, func(s *testServer) {
-		versions := []string{"100", "25999"}
-		s.requireStatus(http.StatusCreated, "PUT", "/ledger", versions[0])
-		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/ledger", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-		firstRange := s.readLedgerRangeAsRclone("0-1")
-		s.requireStatus(http.StatusNoContent, "PUT", "/ledger", versions[1])
-		downloaded := firstRange + s.readLedgerRangeAsRclone("2-2")
-		knownbug.ExpectFailure(t, "remote11", func(t require.TestingT) { require.Contains(t, versions, downloaded) })
-		mounted := s.readLedgerRangeAsRclone("0-2") // rclone mount reads up to the listed size.
-		knownbug.ExpectFailure(t, "remote8", func(t require.TestingT) { require.Contains(t, versions, mounted) })
-	})
-}
-
 // The header has the checksum from rclone's listing of a source that has changed since. rclone would delete that upload.
 func TestRcloneUploadWithWrongChecksumKeepsOldFile(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
@@ -94,12 +81,40 @@ func TestRcloneUploadsChangingFile(t *testing.T) {
 }
 
 // The source changes between the last byte of the upload and the verification.
-func TestRcloneKeepsAVersionIfItsSourceChanges(t *testing.T) {
+func TestBothVersionsAreRestorableIfRcloneSourceChanges(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/brief", "old")
 		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "new", "User-Agent", rcloneAgent)
 		s.verifyAsRclone("/brief", "new edit")
-		contents := s.readIfExists("/brief")
-		knownbug.ExpectFailure(t, "remote3", func(t require.TestingT) { require.Contains(t, []string{"old", "new"}, contents) })
+		s.requireRestorable("/brief", "new", "old")
+	})
+}
+
+// rclone sends no condition with a range, so each gets the version of its time. A client that sends one is protected.
+func TestRangesOfReplacedFile(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/ledger", "100")
+		firstTag := s.getTag("/ledger")
+		require.Equal(s, "10", s.readLedgerRangeAsRclone("0-1"))
+		s.requireStatus(http.StatusNoContent, "PUT", "/ledger", "25999")
+		require.Equal(s, "9", s.readLedgerRangeAsRclone("2-2"))
+		s.requireStatus(http.StatusPreconditionFailed, "GET", "/ledger", "", "Range", "bytes=2-2", "If-Match", firstTag)
+	})
+}
+
+// rclone repeats an upload whose verification finds another client's write. rclone mount likewise uploads its cached copy.
+func TestWriteThatRcloneRetryReplacesIsRestorable(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		for _, delay := range []time.Duration{0, verificationTimeout} {
+			path := "/" + delay.String()
+			s.requireStatus(http.StatusCreated, "PUT", path, "TODO", "User-Agent", rcloneAgent)
+			s.appendOutsideWebDAV(path, " comment")
+			time.Sleep(delay)
+			require.False(s, s.verifyAsRclone(path, "TODO"))
+			s.requireContent(path, "TODO comment")
+			s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+			s.requireStatus(http.StatusNoContent, "PUT", path, "TODO", "User-Agent", rcloneAgent)
+			s.requireRestorable(path, "TODO comment")
+		}
 	})
 }

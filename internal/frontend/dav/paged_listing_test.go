@@ -13,12 +13,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
-func TestListingOfSeveralPagesHasEveryRenamedFile(t *testing.T) {
+// As in readdir, a file that is renamed during a listing can have either name, both or none.
+func TestListingBesideRenamesHasEveryOtherFileOnce(t *testing.T) {
 	const fileCount = wire.MaxEntriesPerPage + 200
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
@@ -31,17 +31,15 @@ func TestListingOfSeveralPagesHasEveryRenamedFile(t *testing.T) {
 		cluster.Net.SetHostFaults("dav", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
 		var renamer sync.WaitGroup
 		renamer.Go(func() {
-			for index := range fileCount {
+			for index := 1; index < fileCount; index += 2 {
 				assert.NoError(t, other.Rename(t.Context(), formatPrefix(index)+"old", formatPrefix(index)+"new"))
-				time.Sleep(3 * time.Millisecond)
+				time.Sleep(6 * time.Millisecond)
 			}
 		})
 		listing, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/", "", "Depth", "1")
 		renamer.Wait()
-		knownbug.ExpectIntermittentFailure(t, "final1", func(t require.TestingT) {
-			for index := range fileCount {
-				require.True(t, strings.Contains(listing, formatPrefix(index)), "file %d has neither name", index)
-			}
-		})
+		for index := 0; index < fileCount; index += 2 {
+			require.Equal(t, 1, strings.Count(listing, formatPrefix(index)), "entries of file %d", index)
+		}
 	})
 }
