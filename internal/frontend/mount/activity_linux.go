@@ -64,9 +64,7 @@ func (f *fileSystem) releaseMemoryWhenIdle(buffers *bufferPool) {
 			f.pruneNodes()
 			f.volume.TrimCaches()
 			f.prefetcher.ClearHistory()
-			if f.entries != nil {
-				f.entries.Purge()
-			}
+			f.entries.Purge()
 			_ = periodic.Sleep(f.lifetime, trimDelay)
 			buffers.releasePages()
 			runtime.GC() // A sync.Pool keeps its items through one collection.

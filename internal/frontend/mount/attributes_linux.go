@@ -219,21 +219,3 @@ func decodeChange(in *fuse.SetAttrIn) (change namespace.AttributeChange) {
 	}
 	return change
 }
-
-// Access is sent only without default_permissions, when the caller is root. Root may do everything
-// except execute a file that has no execute bit.
-func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	if in.Mask&fuse.X_OK == 0 {
-		return fuse.OK
-	}
-	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) error {
-		if n.lastSeen.Load().mode.IsDir() {
-			return nil
-		}
-		info, err := f.volume.Stat(ctx, n.id)
-		if err == nil && info.Mode&0o111 == 0 {
-			return errnoError(syscall.EACCES)
-		}
-		return err
-	})
-}

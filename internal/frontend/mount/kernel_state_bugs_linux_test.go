@@ -36,22 +36,20 @@ func testOffsetAfterAppend(f *fixture) {
 func testParentOfMovedDirectory(f *fixture) {
 	require.NoError(f, errors.Join(os.MkdirAll(f.onA("old/work"), 0o755), os.MkdirAll(f.onB("new/unseen"), 0o755)))
 	descriptor := int(f.openFile(f.onA("old/work"), os.O_RDONLY).Fd())
-	checkParentAfterMove := func(oldParent, newParent string, callsStat bool) func(require.TestingT) {
+	requireParentAfterMove := func(oldParent, newParent string, callsStat bool) {
 		require.NoError(f, os.Rename(f.onB(oldParent+"/work"), f.onB(newParent+"/work")))
 		var stat unix.Stat_t
 		if callsStat {
 			require.NoError(f, unix.Fstat(descriptor, &stat))
 		}
 		require.NoError(f, unix.Fstatat(descriptor, "..", &stat, 0))
-		expected := f.statPath(f.onB(newParent)).Ino
-		return func(t require.TestingT) { require.Equal(t, expected, stat.Ino) }
+		require.Equal(f, f.statPath(f.onB(newParent)).Ino, stat.Ino)
 	}
 	for range 2 {
-		checkParentAfterMove("old", "new/unseen", true)(f)
-		checkParentAfterMove("new/unseen", "old", true)(f)
+		requireParentAfterMove("old", "new/unseen", true)
+		requireParentAfterMove("new/unseen", "old", true)
 	}
-	// It passes for a user other than root, whose permission check sends a request.
-	knownbug.ExpectIntermittentFailure(f, "mnt9", checkParentAfterMove("old", "new", false))
+	requireParentAfterMove("old", "new", false)
 }
 
 func testCreationRacesWithSymlink(f *fixture) {

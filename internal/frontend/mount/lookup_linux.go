@@ -29,8 +29,7 @@ type fetchedEntry struct {
 	fetchTime time.Time
 }
 
-// entryCache holds subdirectories and missing names, for a mount with default_permissions.
-// There the kernel checks search permission, with a GETATTR of the directory, before
+// entryCache holds subdirectories and missing names. The kernel checks search permission, with a GETATTR of the directory, before
 // each LOOKUP of a system call. An entry is used only if no reply, including that one, has shown a
 // change of the directory since it was fetched. So it was current at some instant of the call.
 type entryCache = lru.Cache[entryKey, cachedEntry]
@@ -100,13 +99,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 }
 
 func (f *fileSystem) lookUpEntry(ctx context.Context, parent *node, name string) (namespace.Info, error) {
-	if f.entries != nil {
-		return f.lookUpInCache(ctx, parent, name)
-	}
-	return f.volume.Lookup(ctx, parent.id, name)
-}
-
-func (f *fileSystem) lookUpInCache(ctx context.Context, parent *node, name string) (namespace.Info, error) {
 	key, parentIndex := entryKey{parent.id, name}, parent.changes.getIndex()
 	if cached, ok := f.entries.Get(key); ok && cached.parentIndex == parentIndex && f.isEntryCurrent(parent, cached.fetchedEntry) {
 		return cached.info, cached.err

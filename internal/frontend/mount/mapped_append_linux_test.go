@@ -64,11 +64,7 @@ func testStoresBesideAttributeChanges(f *fixture) {
 func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
-	var flags []string
-	if os.Geteuid() == 0 {
-		flags = []string{"--allow-other"} // The kernel then checks permissions, as on the mount of any other user.
-	}
-	f := newFixture(t, flags...)
+	f := newFixture(t)
 	measureCall := func(name string, call func(path string) error) time.Duration {
 		shortest := time.Duration(math.MaxInt64)
 		for range 3 {

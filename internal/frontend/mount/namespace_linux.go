@@ -26,9 +26,6 @@ func (f *fileSystem) handleEntry(interrupt <-chan struct{}, header *fuse.InHeade
 		if err := f.recheckPermission(parent, header.Caller, modifyDirectoryAccess); err != nil {
 			return foundEntry{}, err
 		}
-		if err := f.refreshParent(ctx, parent); err != nil {
-			return foundEntry{}, err
-		}
 		info, err := handler(ctx, parent)
 		return foundEntry{Info: info}, err
 	})

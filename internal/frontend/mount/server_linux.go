@@ -53,8 +53,7 @@ type fileSystem struct {
 	lifetime context.Context
 
 	prefetcher *prefetch.Prefetcher
-	// entries is nil unless the kernel checks permissions.
-	entries *entryCache
+	entries    *entryCache
 
 	lookups  *lookupTable
 	refusals *refusalTable
@@ -123,9 +122,7 @@ func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options O
 	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
 	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
 	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
-	if needsPermissionChecks(options) {
-		f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
-	}
+	f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
 	if options.Leases.isEnabled(ctx, f.logger) {
 		volume.EnableReadLeases(readBootClock)
 	} else {
@@ -207,7 +204,7 @@ func getRequestSize() int {
 }
 
 func buildMountOptions(options Options) *fuse.MountOptions {
-	mountOptions := &fuse.MountOptions{
+	return &fuse.MountOptions{
 		Name:          "blindfs",
 		FsName:        options.VolumeName,
 		AllowOther:    options.AllowOther,
@@ -217,6 +214,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		MaxBackground: maxBackgroundRequests,
 		EnableLocks:   true,
 		DisableSplice: true,
+		// Root needs this too: only its GETATTR tells the mount of a walk through ".." (moved_parent_linux.go).
+		Options: []string{"default_permissions"},
 		// An eviction must see each READ that has locked a page. In the background, one could wait behind those that it holds back.
 		SyncRead: true,
 		// The library would recover, and leave the inode locked or half changed. The unit restarts a crashed mount.
@@ -227,10 +226,6 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		// So must CAP_ATOMIC_O_TRUNC, with which the kernel sets its size to 0 at some time after OPEN, without a request.
 		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,
 	}
-	if needsPermissionChecks(options) {
-		mountOptions.Options = []string{"default_permissions"}
-	}
-	return mountOptions
 }
 
 // needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.

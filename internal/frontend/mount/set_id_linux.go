@@ -1,23 +1,9 @@
 package mount
 
 import (
-	"context"
-
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
-
-// refreshParent precedes describeInode. A kernel that checks permissions has just sent a GETATTR.
-func (f *fileSystem) refreshParent(ctx context.Context, parent *node) error {
-	if needsPermissionChecks(f.options) {
-		return nil
-	}
-	info, err := f.volume.Stat(ctx, parent.id)
-	if err == nil {
-		parent.recordAttributes(info, new(fuse.Attr))
-	}
-	return err
-}
 
 // describeWriter returns the origin of a WRITE. The mount clears set-ID bits itself, which saves the kernel a GETATTR
 // and a GETXATTR before each write, truncate and chown.

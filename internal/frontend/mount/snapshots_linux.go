@@ -7,14 +7,12 @@ package mount
 
 import (
 	"context"
-	"io/fs"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
@@ -167,20 +165,6 @@ func (h *snapshotHandler) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn,
 	}
 	out.Attr = h.describeNode(n)
 	out.SetTimeout(snapshotCacheTimeout)
-	return fuse.OK
-}
-
-// Access is requested only of a mount without permission checks.
-func (h *snapshotHandler) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	if !isSnapshotNode(in.NodeId) {
-		return h.probeHandler.Access(interrupt, in)
-	}
-	switch n := h.getNode(in.NodeId); {
-	case in.Mask&unix.W_OK != 0:
-		return fuse.EROFS
-	case in.Mask&unix.X_OK != 0 && n != nil && n.info.Mode&(fs.ModeDir|0o111) == 0:
-		return fuse.EACCES
-	}
 	return fuse.OK
 }
 
