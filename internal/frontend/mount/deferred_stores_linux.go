@@ -23,6 +23,8 @@ type writeback struct {
 	data       []byte
 	// shrinks are those that were pending at the request.
 	shrinks []sizeReply
+	// wasLeased is set if no other client can have changed the file before the request.
+	wasLeased bool
 	// isDeferred is guarded by storeTable.mutex.
 	isDeferred bool
 	// finished is closed once err is set.

@@ -75,7 +75,7 @@ func (b *dirtyBlock) getNextBaseline() *blockContents {
 // writeMappedPages commits the stores in pages that the kernel writes back. It does not wait for that during an eviction.
 func (c *pageCache) writeMappedPages(file *node, opened *openHandle, offset uint64, data []byte) fuse.Status {
 	w := &writeback{
-		file: file, firstBlock: offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}),
+		file: file, firstBlock: offset / format.BlockSize, data: bytes.Clone(data), finished: make(chan struct{}), wasLeased: file.pages.hasUsablePin(),
 		shrinks: slices.DeleteFunc(file.kernel.listPendingShrinks(), func(r sizeReply) bool { return caller.HasExited(r.threadID) }),
 		pages:   c.mappings.findPages(file.id), // The release of the mapping's handle waits for w.
 	}
@@ -141,6 +141,9 @@ func (c *pageCache) commitStores(ctx context.Context, volume *vfs.Inodes, w *wri
 			found.cutOffset = lowerCutOffset(found.cutOffset, index, shrink.size)
 		}
 		blocks = append(blocks, dirtyBlock{found, original, part})
+	}
+	if w.wasLeased && !slices.ContainsFunc(blocks, func(b dirtyBlock) bool { return b.original == nil || !bytes.HasPrefix(b.original[:], b.data) }) {
+		sinceGeneration = 0 // No byte changes, so the commit may follow any other.
 	}
 	err := volume.EditBlocks(ctx, w.file.id, firstBlock, len(blocks), sinceGeneration, func(index uint64, current []byte) error {
 		if !blocks[index-firstBlock].mergeStores(current) {

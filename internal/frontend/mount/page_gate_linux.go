@@ -231,6 +231,12 @@ func (g *pageGate) canAdmitReads() bool {
 	return g.pin != nil && g.holdCount == 0 && g.pin.GetStatus().RemainingTime > evictionMargin
 }
 
+func (g *pageGate) hasUsablePin() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.pin != nil && g.pin.GetStatus().RemainingTime > 0
+}
+
 // needsPin reports whether a READ waits for a lease. Otherwise the worker must end.
 func (g *pageGate) needsPin() (needsPin, needsOwnership bool) {
 	g.mutex.Lock()

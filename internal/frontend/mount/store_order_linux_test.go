@@ -39,6 +39,20 @@ func TestStoreBeforeOverwrite(t *testing.T) {
 			}
 		}
 	})
+	f.runCase("DirtyPageWithoutStore", func(f *fixture) { // A write fault dirties a page, which can be evicted before the store.
+		_, mapping := f.mapOnB(repeatByte(0, size), size)
+		for range 4 {
+			log := f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND)
+			f.repeatCalls(func() error { return writeWithFlags(log, "\n", 0, 0) })
+		}
+		for range 20 {
+			require.NoError(f, catchFault(func() error {
+				mapping[storeOffset] = 0
+				f.overwriteStore("\x00")
+				return unix.Msync(mapping, unix.MS_SYNC)
+			}))
+		}
+	})
 	f.runCase("DelayedWriteback", func(f *fixture) {
 		_, mapping := f.mapOnB(repeatByte(0, size), size)
 		copy(mapping[storeOffset:], storedBytes)
