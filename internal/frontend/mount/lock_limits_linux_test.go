@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func tryFlock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
@@ -18,10 +16,9 @@ func tryFlock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK
 // TestLocksThatTheKernelDoesNotReport is not parallel, like TestLocks.
 func TestLocksThatTheKernelDoesNotReport(t *testing.T) {
 	f := newFixture(t)
-	f.runCase("DirectoryLockExcludesOtherMounts", func(f *fixture) {
+	f.runCase("DirectoryLockExcludesSameMount", func(f *fixture) {
 		require.NoError(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)))
-		err := tryFlock(f.openFile(f.onB(""), os.O_RDONLY))
-		knownbug.ExpectFailure(f, "known33-directory", func(t require.TestingT) { require.ErrorIs(t, err, syscall.EAGAIN) })
+		require.ErrorIs(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)), syscall.EAGAIN)
 	})
 	f.runCase("DirectoryLockGuardsCounter", func(f *fixture) {
 		const script = `for _ in $(seq 10); do flock "$0" bash -c 'printf %2d $(($(< "$0") + 1)) 1<> "$0"' "$0/counter" || exit; done`

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -25,21 +24,6 @@ func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
 	require.Equal(t, "allowed", write())
 	f.takeLockOnB()
 	require.Equal(t, "fenced", write())
-}
-
-// The test is not parallel, like TestLocks.
-func TestFlockEndsAtCloseOnStalledMount(t *testing.T) {
-	cluster := startCluster(t)
-	paused := startMount(t, cluster, "--write-back")
-	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
-	holder, contender := f.openOnBothMounts("lock")
-	require.NoError(t, tryFlock(holder))
-	f.writeAt(f.openFile(f.onA("unrelated"), os.O_WRONLY|os.O_CREATE), repeatByte(1, 4<<20), 0) // The release waits for this commit.
-	require.NoError(t, errors.Join(holder.Close(), paused.command.Process.Signal(unix.SIGSTOP)))
-	err := tryFlock(contender)
-	require.NoError(t, paused.command.Process.Signal(unix.SIGCONT))
-	knownbug.ExpectIntermittentFailure(t, "known39-flock", func(t require.TestingT) { require.NoError(t, err) })
-	waitUntil(t, "the lock is free", func() bool { return tryFlock(contender) == nil })
 }
 
 func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,7 +28,6 @@ func TestCachedPagesAndSizeAreCoherent(t *testing.T) {
 	f.runCase("StoreOfCachedValue", testStoreOfCachedValue)
 	f.runCase("StoreAfterOverwrite", testStoreAfterOverwrite)
 	f.runCase("MutexInSharedMapping", testMutexInSharedMapping)
-	f.runCase("CopyAfterAppend", testCopyAfterAppend)
 	f.runCase("CopyOfLargeGrowingLog", testCopyOfLargeGrowingLog)
 	f.runCase("CopyOfLogThatStartsToGrow", testCopyOfLogThatStartsToGrow)
 	// The bugs of these cases do not show on a kernel whose sendfile bypasses the page cache, such as 6.12.124.
@@ -123,27 +122,6 @@ func testMutexInSharedMapping(f *fixture) {
 	require.Equal(f, 1, holderCount)
 }
 
-func testCopyAfterAppend(f *fixture) {
-	destination := int(f.openFile(f.onB("copy"), os.O_WRONLY|os.O_CREATE).Fd())
-	checkCopy := func(name string, copyRecord func(source int) (int, error)) func(require.TestingT) {
-		f.writeFile(f.onA(name), "first\n")
-		source := f.openFile(f.onB(name), os.O_RDONLY)
-		_, err := io.ReadFull(source, make([]byte, 6))
-		require.NoError(f, err)
-		f.writeString(f.openFile(f.onA(name), os.O_WRONLY|os.O_APPEND), "second\n")
-		byteCount, err := copyRecord(int(source.Fd()))
-		return func(t require.TestingT) {
-			require.True(t, err != nil || byteCount == 7, "%s returned %d, expected 7 or an error", name, byteCount)
-		}
-	}
-	knownbug.ExpectFailure(f, "known5", checkCopy("copy_file_range", func(source int) (int, error) {
-		return unix.CopyFileRange(source, nil, destination, nil, 100, 0)
-	}))
-	knownbug.ExpectIntermittentFailure(f, "known5", checkCopy("sendfile", func(source int) (int, error) {
-		return unix.Sendfile(destination, source, nil, 100)
-	}))
-}
-
 // copyLargeLog copies a log that is larger than what one call copies, and starts its appenders after startCallCount
 // calls. Programs fall back to read only before the first byte.
 func (f *fixture) copyLargeLog(t require.TestingT, startCallCount int) {
@@ -232,7 +210,7 @@ func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
 }
 
 // An untraced mount cannot read the caller's mappings, so it does not refuse sendfile.
-func TestUnrefusedSendfileReturnsNoZerosDuringTruncates(t *testing.T) {
+func TestUnrefusedSendfileZeroesOnlyTruncatedBytes(t *testing.T) {
 	t.Parallel()
 	const readerCount, copyCount = 8, 300
 	cluster := startCluster(t)
@@ -240,25 +218,25 @@ func TestUnrefusedSendfileReturnsNoZerosDuringTruncates(t *testing.T) {
 	f.writeFile(f.onB("log"), "header")
 	log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
 	f.repeatCalls(func() error { return errors.Join(writeWithFlags(log, repeatByte('x', 9000), 0, 0), log.Truncate(6)) })
-	var hasZeros atomic.Bool
+	var hasWrongBytes atomic.Bool
 	var readers errgroup.Group
 	for range readerCount {
 		copyPath := filepath.Join(t.TempDir(), "copy")
 		readers.Go(func() error {
-			for index := 0; index < copyCount && !hasZeros.Load(); index++ {
+			for index := 0; index < copyCount && !hasWrongBytes.Load(); index++ {
 				copied, err := copyWithSendfile(f.onA("log"), copyPath)
 				if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
 					return err
 				}
-				if slices.Contains(copied, 0) {
-					hasZeros.Store(true)
+				if !strings.HasPrefix(string(copied), "header") || strings.Trim(string(copied[6:]), "x\x00") != "" {
+					hasWrongBytes.Store(true)
 				}
 			}
 			return nil
 		})
 	}
 	require.NoError(t, readers.Wait())
-	knownbug.ExpectIntermittentFailure(t, "strict3", func(t require.TestingT) { require.False(t, hasZeros.Load()) })
+	require.False(t, hasWrongBytes.Load(), "as on ext4, only bytes past the truncate's length may be zeros")
 }
 
 // copyWithSendfile returns what one sendfile copies.

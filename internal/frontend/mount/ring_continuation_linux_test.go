@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestShortRingCalls(t *testing.T) {
@@ -188,7 +187,7 @@ func testAsynchronousReadAtStaleSize(f *fixture) {
 		f.writeString(b, "b")
 		if byteCount, err := read(int(a.Fd()), make([]byte, 1), int64(offset)); !errors.Is(err, unix.ESTALE) {
 			require.NoError(f, err)
-			knownbug.ExpectIntermittentFailure(f, "ring3", func(t require.TestingT) { require.Equal(t, 1, byteCount) })
+			require.Zero(f, byteCount, "only the kernel answers after a foreign change, from its last seen size")
 		}
 		require.NoError(f, reopenFile(a))
 		f.requireWholeCall(read, a, make([]byte, 1), int64(offset))

@@ -228,7 +228,7 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 	}
 }
 
-// needsPermissionChecks is false if the only user is root, who would pass the kernel's checks anyway.
+// needsPermissionChecks is false if the only user is root, who passes a check even of an outdated mode.
 func needsPermissionChecks(options Options) bool {
 	return options.AllowOther || os.Geteuid() != 0
 }

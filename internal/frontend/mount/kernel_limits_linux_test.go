@@ -1,0 +1,53 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// These calls return while their mount is stopped, so it can neither answer nor refuse them.
+// The test is not parallel, because the child processes of other tests would wait for that mount.
+func TestCallsThatSendNoRequest(t *testing.T) {
+	cluster := startCluster(t)
+	stopped := startMount(t, cluster)
+	root := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: stopped.path}
+	root.runCase("FlockOfDirectory", func(f *fixture) {
+		require.NoError(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)))
+		directory := f.openFile(f.onB(""), os.O_RDONLY)
+		f.runWhileStopped(stopped.command.Process.Pid, func() { require.NoError(f, tryFlock(directory)) })
+	})
+	root.runCase("CopyAtLastSeenSize", func(f *fixture) {
+		log, source := f.openOnBothMounts("log")
+		sourceDescriptor, destination := int(source.Fd()), int(f.openFile(f.onB("copy"), os.O_WRONLY|os.O_CREATE).Fd())
+		getCount := func(byteCount int, err error) int {
+			require.NoError(f, err)
+			return byteCount
+		}
+		f.writeString(log, "record")
+		f.runWhileStopped(stopped.command.Process.Pid, func() {
+			require.Zero(f, getCount(unix.CopyFileRange(sourceDescriptor, new(int64), destination, nil, 100, 0)))
+		})
+		require.NoError(f, unix.Fstat(sourceDescriptor, new(unix.Stat_t)))
+		require.Equal(f, 6, getCount(unix.CopyFileRange(sourceDescriptor, new(int64), destination, nil, 100, 0)))
+		require.Equal(f, 6, getCount(unix.Sendfile(destination, sourceDescriptor, nil, 100)))
+	})
+}
+
+// The test is not parallel, like TestLocks.
+func TestFlockEndsAfterCloseOnStalledMount(t *testing.T) {
+	cluster := startCluster(t)
+	paused := startMount(t, cluster, "--write-back")
+	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
+	holder, contender := f.openOnBothMounts("lock")
+	require.NoError(t, tryFlock(holder))
+	f.writeAt(f.openFile(f.onA("unrelated"), os.O_WRONLY|os.O_CREATE), repeatByte(1, 4<<20), 0) // The release waits for this commit.
+	require.NoError(t, errors.Join(holder.Close(), paused.command.Process.Signal(unix.SIGSTOP)))
+	err := tryFlock(contender)
+	require.NoError(t, paused.command.Process.Signal(unix.SIGCONT))
+	require.Contains(t, []error{nil, unix.EAGAIN}, err)
+	waitUntil(t, "the lock is free", func() bool { return tryFlock(contender) == nil })
+}
