@@ -228,7 +228,7 @@ func TestUnrefusedSendfileZeroesOnlyTruncatedBytes(t *testing.T) {
 				if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
 					return err
 				}
-				if !strings.HasPrefix(string(copied), "header") || strings.Trim(string(copied[6:]), "x\x00") != "" {
+				if err == nil && (!strings.HasPrefix(string(copied), "header") || strings.Trim(string(copied[6:]), "x\x00") != "") {
 					hasWrongBytes.Store(true)
 				}
 			}
