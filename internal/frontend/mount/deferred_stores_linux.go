@@ -175,7 +175,11 @@ func (c *pageCache) checkDeferredStores(h *openHandle, isSync bool) error {
 	if !h.isReadWrite {
 		return nil
 	}
-	failure := c.mappings.findPages(h.fileID).failure.Load()
+	pages := c.mappings.findPages(h.fileID)
+	failure := pages.failure.Load()
+	if isSync && h.mayStore.Load() && pages.isPoisoned.Load() { // Another thread's fsync can have taken the kernel's only report.
+		return errPoisoned
+	}
 	if failure == nil || failure.time < h.openTime || h.reportedFailure.Load() == failure {
 		return nil
 	}

@@ -125,7 +125,10 @@ func newTailTruncater(file *os.File, seed uint64) func() error {
 		if err := file.Truncate(fixedSize + random.Int64N(5000)); err != nil {
 			return err
 		}
-		return file.Sync()
+		if err := file.Sync(); !isRefusedStore(err) { // The thread that stores gets that error too.
+			return err
+		}
+		return nil
 	}
 }
 

@@ -98,7 +98,9 @@ func TestLostStoresPoisonFileUntilItIsClosed(t *testing.T) {
 	require.NoError(t, err)
 	mapping[1] = 'B'
 	f.runWhileStopped(holder.command.Process.Pid, func() { f.overwriteOnA("A") })
-	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.EIO)
+	for range 3 {
+		require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.EIO)
+	}
 
 	readOnly, err := unix.Mmap(int(f.openFile(f.onB("file"), os.O_RDONLY).Fd()), 0, 4, unix.PROT_READ, unix.MAP_SHARED)
 	require.NoError(t, err)
