@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 // sdkVolume is the Volume of a real client.
@@ -50,8 +52,22 @@ func (v *sdkVolume) WriteFile(ctx context.Context, path string, data []byte) err
 	return v.volume.WriteFile(ctx, path, data, 0o644)
 }
 
+// RemoveAll also purges path from the trash, if the cluster has one and the client administers the volume.
 func (v *sdkVolume) RemoveAll(ctx context.Context, path string) error {
-	return v.volume.RemoveAll(ctx, path)
+	if err := v.volume.RemoveAll(ctx, path); err != nil {
+		return err
+	}
+	entries, err := v.volume.ListTrash(ctx)
+	for _, entry := range entries {
+		if entry.Path == path {
+			err = v.volume.PurgeTrash(ctx, entry.ID)
+			break
+		}
+	}
+	if errors.Is(err, errcode.UnsupportedVersion) || errors.Is(err, errcode.PermissionDenied) || errors.Is(err, errcode.NotFound) {
+		return nil
+	}
+	return err
 }
 
 func (v *sdkVolume) GetSize(ctx context.Context, path string) (int64, error) {
