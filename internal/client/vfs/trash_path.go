@@ -5,10 +5,10 @@ package vfs
 
 import (
 	"context"
-	"errors"
+	"sync"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -47,29 +47,49 @@ func buildPathPrefix(names map[format.FileID]directoryName, prefixes map[format.
 	return prefixes[directory]
 }
 
-// findAncestorNames adds directories and their ancestors to names.
+// findAncestorNames adds directories and their ancestors to names. It reads each level concurrently.
 func (v *Volume) findAncestorNames(ctx context.Context, names map[format.FileID]directoryName, directories []format.FileID) error {
-	isVisited := map[format.FileID]bool{format.RootID: true}
-	for _, directory := range directories {
-		for ; !isVisited[directory]; directory = names[directory].parent {
-			isVisited[directory] = true
-			if names[directory].name != "" {
+	for isVisited := (map[format.FileID]bool{format.RootID: true, {}: true}); len(directories) > 0; {
+		var level, unnamed []format.FileID
+		for _, directory := range directories {
+			if isVisited[directory] {
 				continue
 			}
-			info, err := v.tree.Stat(ctx, directory)
-			for cursor, more := []byte(nil), true; more && err == nil; more = cursor != nil {
-				var entries []namespace.Entry
-				entries, cursor, err = v.tree.ReadDirectory(ctx, info.Parent, cursor)
-				for _, entry := range entries {
-					if entry.Info.Mode.IsDir() {
-						names[entry.Info.ID] = directoryName{info.Parent, entry.Name}
-					}
-				}
-			}
-			if err != nil && !errors.Is(err, errcode.NotFound) && !errors.Is(err, errcode.FileDeleted) {
-				return err
+			if isVisited[directory], level = true, append(level, directory); names[directory].name == "" {
+				unnamed = append(unnamed, directory)
 			}
 		}
+		if err := v.findDirectoryNames(ctx, names, unnamed); err != nil {
+			return err
+		}
+		for index, directory := range level {
+			level[index] = names[directory].parent
+		}
+		directories = level
 	}
 	return nil
+}
+
+// findDirectoryNames adds those of directories that exist, and their siblings, to names.
+func (v *Volume) findDirectoryNames(ctx context.Context, names map[format.FileID]directoryName, directories []format.FileID) error {
+	var mutex sync.Mutex
+	var listedParents sync.Map
+	return session.RunWithConcurrency(ctx, trashConcurrency, directories, func(ctx context.Context, directory format.FileID) error {
+		info, err := v.tree.Stat(ctx, directory)
+		if _, isListed := listedParents.LoadOrStore(info.Parent, true); err != nil || isListed {
+			return ignoreMissing(err)
+		}
+		for cursor, more := []byte(nil), true; more && err == nil; more = cursor != nil {
+			var entries []namespace.Entry
+			entries, cursor, err = v.tree.ReadDirectory(ctx, info.Parent, cursor)
+			mutex.Lock()
+			for _, entry := range entries {
+				if entry.Info.Mode.IsDir() {
+					names[entry.Info.ID] = directoryName{info.Parent, entry.Name}
+				}
+			}
+			mutex.Unlock()
+		}
+		return ignoreMissing(err)
+	})
 }
