@@ -192,7 +192,7 @@ func (s *testShard) checkInvariants(t *testing.T) {
 		}
 		require.Equal(t, c, counts{inode.LinkCount, inode.HoldCount, uint32(inode.EntryCount), inode.SubdirectoryCount}, "inode %s", target.file)
 		require.Equal(t, c.links+c.holds == 0, inode.OrphanSequence != 0)
-		if inode.OrphanSequence != 0 {
+		if inode.OrphanSequence != 0 && inode.TrashState != wire.Inode_TRASHED { // A trashed inode has left the queue.
 			require.Equal(t, target, getOrphanQueue().getItem(s, inode.OrphanSequence).address)
 		}
 		if inode.Type != wire.Inode_DIRECTORY || c.links == 0 {
