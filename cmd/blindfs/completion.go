@@ -72,7 +72,7 @@ func (app *application) listCandidates(ctx context.Context, prefix string) (cand
 			return nil, err
 		}
 		defer c.Close()
-		err = c.visitVolumes(ctx, func(volume *wire.Volume) error {
+		err = c.VisitVolumes(ctx, func(volume *wire.Volume) error {
 			addCandidate(volume.Name + ":/")
 			return nil
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -58,8 +59,8 @@ func TestDrainOfLostServersReportsBlocksWithoutCopy(t *testing.T) {
 				status, err = callCluster(ctx, c, wire.GetStatus, &wire.Empty{})
 				require.NoError(t, err)
 				require.Empty(t, status.Problems)
-				state := &fsckState{}
-				require.NoError(t, c.checkCluster(ctx, state, ""))
+				state := &keyed.State{}
+				require.NoError(t, c.describeForFsck().Check(ctx, state, ""))
 				require.Zero(t, state.Blocks.Report.UnreadableBlockCount)
 				require.Equal(t, doesServerReturn, state.Blocks.Report.BlockCount > 0)
 			})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -44,12 +45,12 @@ func runResumedFsck(t *testing.T, change func(*testing.T, *simcluster.Cluster), 
 		_, err = volume.Create(t.Context(), directory.ID, "ledger", namespace.NewInode{Data: []byte("old")})
 		require.NoError(t, err)
 		emptyStorageServers(cluster)
-		state := &fsckState{}
-		require.NoError(t, c.checkCluster(t.Context(), state, ""))
+		state := &keyed.State{}
+		require.NoError(t, c.describeForFsck().Check(t.Context(), state, ""))
 		require.Equal(t, []string{"default:/current/ledger"}, state.DamagedFiles)
-		state.FoundPaths, state.PendingPages = nil, []fsckDirectoryPage{{Volume: stored.Id, Directory: directory.ID, Path: "default:/current"}}
+		state.FoundPaths, state.PendingPages = nil, []keyed.DirectoryPage{{Volume: stored.Id, Directory: directory.ID, Path: "default:/current"}}
 		change(t, cluster)
-		require.NoError(t, c.checkCluster(t.Context(), state, ""))
+		require.NoError(t, c.describeForFsck().Check(t.Context(), state, ""))
 		require.Equal(t, expectedPaths, state.DamagedFiles)
 	})
 }
@@ -97,9 +98,9 @@ func checkDeletionDuringFsck[Request rpc.Message](t *testing.T, delay time.Durat
 		deleteVolume := func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), simcluster.VolumeName)) }
 		onListing.Store(&deleteVolume)
 		cluster.Net.SetHostFaults("checker", simnet.Faults{MinDelay: delay, MaxDelay: delay})
-		c, state := &connection{Client: cluster.Dial("checker", nil), config: cluster.NewClientConfig("pool")}, &fsckState{}
-		require.NoError(t, c.checkCluster(t.Context(), state, ""))
-		require.NoError(t, state.newReport(true).getError())
+		c, state := &connection{Client: cluster.Dial("checker", nil), config: cluster.NewClientConfig("pool")}, &keyed.State{}
+		require.NoError(t, c.describeForFsck().Check(t.Context(), state, ""))
+		require.NoError(t, state.NewReport(true).GetError())
 		require.Nil(t, onListing.Load())
 		time.Sleep(10 * time.Second) // The deletion returns.
 	})
@@ -139,8 +140,8 @@ func TestSpareFilesOfRetiredKeyAreDeleted(t *testing.T) {
 			require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
 		}
 		time.Sleep(3 * time.Minute)
-		state := &fsckState{}
-		require.NoError(t, (&connection{Client: administrator, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		state := &keyed.State{}
+		require.NoError(t, (&connection{Client: administrator, config: cluster.NewClientConfig("fsck")}).describeForFsck().Check(ctx, state, ""))
 		require.Zero(t, state.Blocks.Report.BlockCount)
 	})
 }

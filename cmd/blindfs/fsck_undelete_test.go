@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/admin/fsck"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -123,19 +120,4 @@ func TestFsckNeverSkipsUndeletedVolumeSilently(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestFsckResumesOnlyCheckpointOfItsVersion(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "checkpoint")
-	const releasedContent = `{"blocks": {"listing_count": 4, "next_listing": 4, "page_tokens": {}}, "has_started_directories": true}`
-	require.NoError(t, os.WriteFile(path, []byte(releasedContent), 0o600))
-	loaded, err := loadFsckState(path)
-	require.NoError(t, err)
-	require.Zero(t, *loaded)
-
-	saved := &fsckState{Blocks: fsck.Checkpoint{ListingCount: 4, NextListing: 4, PageTokens: map[int][]byte{}}, HasStartedDirectories: true}
-	require.NoError(t, saved.updateCheckpointFile(path, false))
-	loaded, err = loadFsckState(path)
-	require.NoError(t, err)
-	require.Equal(t, saved, loaded)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
@@ -122,9 +123,9 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 		require.ErrorIs(t, l.listArgument(ctx, location{volume: volume, path: "/cases"}), errcode.DataMissing)
 		require.Equal(t, 61-len(lostPaths), strings.Count(output.String(), "\n"))
 
-		runFsck := func() *fsckState {
-			state := &fsckState{}
-			require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		runFsck := func() *keyed.State {
+			state := &keyed.State{}
+			require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).describeForFsck().Check(ctx, state, ""))
 			return state
 		}
 		state := runFsck()
@@ -191,11 +192,11 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 		require.NotZero(t, incompleteCount)
 		require.NoError(t, volume.CreateSnapshot(ctx, "repaired"))
 
-		state := &fsckState{}
-		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).checkCluster(ctx, state, ""))
+		state := &keyed.State{}
+		require.NoError(t, (&connection{Client: admin, config: cluster.NewClientConfig("fsck")}).describeForFsck().Check(ctx, state, ""))
 		require.Empty(t, state.DamagedFiles)
 		require.Equal(t, []string{"default:@after"}, state.DamagedSnapshots)
-		require.ErrorIs(t, state.newReport(true).getError(), errcode.Corrupt)
+		require.ErrorIs(t, state.NewReport(true).GetError(), errcode.Corrupt)
 	})
 }
 
@@ -223,8 +224,8 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute) // The storage servers erase the truncated blocks.
 		// The check after the recovery resumes this one, as with --checkpoint.
-		state, checker := &fsckState{}, &connection{Client: admin, config: cluster.NewClientConfig("fsck")}
-		require.NoError(t, checker.checkCluster(ctx, state, ""))
+		state, checker := &keyed.State{}, &connection{Client: admin, config: cluster.NewClientConfig("fsck")}
+		require.NoError(t, checker.describeForFsck().Check(ctx, state, ""))
 		loseShardMajority(t, cluster, admin, nodes)
 		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
 
@@ -237,7 +238,7 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 			}
 		}
 		require.NotEmpty(t, expected)
-		require.NoError(t, checker.checkCluster(ctx, state, ""))
+		require.NoError(t, checker.describeForFsck().Check(ctx, state, ""))
 		require.NotEmpty(t, state.PathsWithoutContents)
 		require.NotEmpty(t, state.Blocks.Report.LostFiles)
 		require.ElementsMatch(t, expected, state.DamagedFiles)
@@ -250,7 +251,7 @@ func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
 		require.ErrorIs(t, volume.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"), errcode.DataMissing, "the writer of the lost commit")
 		require.NoError(t, reader.Rename(ctx, strings.TrimPrefix(moved, "default:"), "/moved"))
 		expected = append(slices.DeleteFunc(expected, func(path string) bool { return path == replaced || path == moved }), "default:/moved")
-		require.NoError(t, checker.checkCluster(ctx, state, ""))
+		require.NoError(t, checker.describeForFsck().Check(ctx, state, ""))
 		require.ElementsMatch(t, expected, state.DamagedFiles)
 		require.NotContains(t, strings.Join(state.MetadataProblems, "\n"), replaced+": ")
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -22,7 +21,7 @@ func newVolumeUndeleteCommand(app *application) *cobra.Command {
 			if len(arguments) > 0 {
 				return c.endDeletion(command.Context(), arguments[0], false)
 			}
-			volumes, err := c.listDeletedVolumes(command.Context())
+			volumes, err := c.ListDeletedVolumes(command.Context())
 			for _, volume := range volumes {
 				fmt.Fprintln(command.OutOrStdout(), describeDeletion(volume))
 			}
@@ -52,18 +51,8 @@ func describeDeletion(volume *wire.Volume) string {
 	return fmt.Sprintf("Volume %q can be undeleted until %s.", volume.Name, time.Unix(volume.PurgeTime, 0).Format(time.RFC3339))
 }
 
-func (c *connection) listDeletedVolumes(ctx context.Context) (volumes []*wire.Volume, err error) {
-	for request := (&wire.ListVolumesRequest{Deleted: true}); ; request.After = volumes[len(volumes)-1].Name {
-		page, err := session.CallCluster(ctx, c.Client.Client, wire.ListVolumes, request)
-		if err != nil || len(page.Volumes) == 0 {
-			return volumes, err
-		}
-		volumes = append(volumes, page.Volumes...)
-	}
-}
-
 func (c *connection) getDeletedVolume(ctx context.Context, name string) (*wire.Volume, error) {
-	volumes, err := c.listDeletedVolumes(ctx)
+	volumes, err := c.ListDeletedVolumes(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -29,7 +28,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
 			formatName := newNameFormatter(command.OutOrStdout())
 			reports := []map[string]string{}
-			err := c.visitVolumes(command.Context(), func(volume *wire.Volume) (err error) {
+			err := c.VisitVolumes(command.Context(), func(volume *wire.Volume) (err error) {
 				if asJSON {
 					reports = append(reports, map[string]string{"name": volume.Name})
 				} else {
@@ -109,20 +108,4 @@ skips what is done.`,
 	}
 	command.Flags().BoolVar(&isRotation, "rotate", false, "first start a new key epoch")
 	return command
-}
-
-// visitVolumes calls visit for each volume, in the order of their names.
-func (c *connection) visitVolumes(ctx context.Context, visit func(*wire.Volume) error) error {
-	for request := (&wire.ListVolumesRequest{}); ; {
-		page, err := callCluster(ctx, c, wire.ListVolumes, request)
-		if err != nil || len(page.Volumes) == 0 {
-			return err
-		}
-		for _, volume := range page.Volumes {
-			if err := visit(volume); err != nil {
-				return err
-			}
-			request.After = volume.Name
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package main
+package keyed
 
 // A recovery by force-rejoin can leave files whose contents are lost or incomplete. They need not have an unreadable
 // block, and a snapshot keeps them after their repair, so only a traversal of the snapshot finds them.
@@ -15,7 +15,7 @@ import (
 )
 
 // checkSnapshotContents follows nameDamage. It traverses no snapshot of a cluster that has had no recovery.
-func (s *fsckState) checkSnapshotContents(ctx context.Context, c *connection, volumes fsckVolumes) error {
+func (s *State) checkSnapshotContents(ctx context.Context, c *Cluster, volumes checkedVolumes) error {
 	for id, volume := range volumes {
 		if volume.opened == nil {
 			continue
@@ -36,8 +36,8 @@ func (s *fsckState) checkSnapshotContents(ctx context.Context, c *connection, vo
 	return nil
 }
 
-func (s *fsckState) checkVolumeSnapshots(ctx context.Context, volume fsckVolume) error {
-	reportedNames, err := volume.opened.ListIncompleteSnapshots(ctx) // checkCluster reports these.
+func (s *State) checkVolumeSnapshots(ctx context.Context, volume checkedVolume) error {
+	reportedNames, err := volume.opened.ListIncompleteSnapshots(ctx) // Check reports these.
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package main
+package keyed
 
 // A check neither authenticates nor traverses a deleted volume. So it is complete only if each volume that it has
 // skipped is still deleted at its end.
@@ -8,14 +8,15 @@ import (
 	"errors"
 	"math"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // checkDeleted reports and records whether the cluster has confirmed that a listed volume no longer exists. The
 // failures of reads from it are then no damage. It is safe for concurrent use.
-func (v fsckVolumes) checkDeleted(ctx context.Context, c *connection, id uint64) bool {
-	stored, err := callCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: v[id].name, AfterEpoch: math.MaxUint32})
+func (v checkedVolumes) checkDeleted(ctx context.Context, c *Cluster, id uint64) bool {
+	stored, err := session.CallCluster(ctx, c.Client.Client, wire.GetVolume, &wire.GetVolumeRequest{Name: v[id].name, AfterEpoch: math.MaxUint32})
 	isDeleted := errors.Is(err, errcode.NotFound) || err == nil && stored.Id != id
 	if isDeleted {
 		v[id].wasDeleted.Store(true)
@@ -23,7 +24,7 @@ func (v fsckVolumes) checkDeleted(ctx context.Context, c *connection, id uint64)
 	return isDeleted
 }
 
-func (s *fsckState) addSkippedVolume(id uint64) {
+func (s *State) addSkippedVolume(id uint64) {
 	if s.SkippedVolumes == nil {
 		s.SkippedVolumes = map[uint64]bool{}
 	}
@@ -31,7 +32,7 @@ func (s *fsckState) addSkippedVolume(id uint64) {
 }
 
 // recordDeletions adds the results of checkDeleted to SkippedVolumes.
-func (s *fsckState) recordDeletions(volumes fsckVolumes) {
+func (s *State) recordDeletions(volumes checkedVolumes) {
 	for id, volume := range volumes {
 		if volume.wasDeleted.Load() {
 			s.addSkippedVolume(id)
@@ -41,10 +42,10 @@ func (s *fsckState) recordDeletions(volumes fsckVolumes) {
 
 // resetAfterUndeletion discards the progress if it has skipped one of volumes, and records those that this run skips.
 // deletedBefore was listed before volumes, so that a concurrent deletion or undeletion is in one of the listings.
-func (s *fsckState) resetAfterUndeletion(ctx context.Context, c *connection, volumes fsckVolumes, deletedBefore []*wire.Volume) error {
+func (s *State) resetAfterUndeletion(ctx context.Context, c *Cluster, volumes checkedVolumes, deletedBefore []*wire.Volume) error {
 	for id := range volumes {
 		if s.SkippedVolumes[id] {
-			*s = fsckState{SessionID: s.SessionID}
+			*s = State{SessionID: s.SessionID}
 		}
 	}
 	for _, volume := range deletedBefore {
@@ -52,7 +53,7 @@ func (s *fsckState) resetAfterUndeletion(ctx context.Context, c *connection, vol
 			s.addSkippedVolume(volume.Id)
 		}
 	}
-	deleted, err := c.listDeletedVolumes(ctx)
+	deleted, err := c.ListDeletedVolumes(ctx)
 	for _, volume := range deleted {
 		s.addSkippedVolume(volume.Id)
 	}
@@ -60,12 +61,12 @@ func (s *fsckState) resetAfterUndeletion(ctx context.Context, c *connection, vol
 }
 
 // listStillDeletedVolumes ends a check. It fails if a skipped volume was undeleted before the listing.
-func (s *fsckState) listStillDeletedVolumes(ctx context.Context, c *connection) ([]*wire.Volume, error) {
-	deleted, err := c.listDeletedVolumes(ctx)
+func (s *State) listStillDeletedVolumes(ctx context.Context, c *Cluster) ([]*wire.Volume, error) {
+	deleted, err := c.ListDeletedVolumes(ctx)
 	if err != nil || len(s.SkippedVolumes) == 0 {
 		return deleted, err
 	}
-	return deleted, c.visitVolumes(ctx, func(volume *wire.Volume) error {
+	return deleted, c.VisitVolumes(ctx, func(volume *wire.Volume) error {
 		if s.SkippedVolumes[volume.Id] {
 			return errcode.New(errcode.Conflict, "volume %q was undeleted during the check; repeat it", volume.Name)
 		}

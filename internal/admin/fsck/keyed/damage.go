@@ -1,4 +1,4 @@
-package main
+package keyed
 
 // Operators replace the files that fsck names. So a path is named only if the file's current map has a lost
 // block, and the path still leads to that file when the check ends.
@@ -21,8 +21,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// maxFsckTraversals bounds the searches for damaged files that are renamed meanwhile.
-const maxFsckTraversals = 3
+// maxTraversals bounds the searches for damaged files that are renamed meanwhile.
+const maxTraversals = 3
 
 // isRemoved reports whether err says that a file, directory or snapshot no longer exists.
 func isRemoved(err error) bool {
@@ -51,7 +51,7 @@ func countDamagedLinks(ctx context.Context, view *client.Volume, file string, lo
 
 // nameDamage fills DamagedFiles and DamagedSnapshots from the paths that the traversal has found. It reports
 // false if a damaged file has a name that the traversal has missed.
-func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComplete bool, err error) {
+func (s *State) nameDamage(ctx context.Context, volumes checkedVolumes) (isComplete bool, err error) {
 	s.DamagedFiles, s.DamagedSnapshots, s.ReadableSnapshots, s.DamagedUnlistedVolumes, s.UnnamedFileCount = nil, nil, nil, nil, 0
 	if isComplete, err = s.confirmPathsWithoutContents(ctx, volumes); err != nil {
 		return false, err
@@ -110,7 +110,7 @@ func (s *fsckState) nameDamage(ctx context.Context, volumes fsckVolumes) (isComp
 }
 
 // findTrashIDs returns the IDs of the trash entries of each of the report's LostFiles.
-func (s *fsckState) findTrashIDs(ctx context.Context, volumes fsckVolumes) (map[string][]uint64, error) {
+func (s *State) findTrashIDs(ctx context.Context, volumes checkedVolumes) (map[string][]uint64, error) {
 	ids, isListed := map[string][]uint64{}, map[*client.Volume]bool{nil: true}
 	for _, lost := range s.Blocks.Report.LostFiles {
 		volume := volumes[uint64(lost.Volume)].opened
@@ -132,7 +132,7 @@ func (s *fsckState) findTrashIDs(ctx context.Context, volumes fsckVolumes) (map[
 }
 
 // listCurrentPaths returns the found paths that still lead to file.
-func (s *fsckState) listCurrentPaths(ctx context.Context, volume *client.Volume, file string) (paths []string, err error) {
+func (s *State) listCurrentPaths(ctx context.Context, volume *client.Volume, file string) (paths []string, err error) {
 	for _, found := range s.FoundPaths[file] {
 		info, err := resolveFoundPath(ctx, volume, found)
 		if err != nil {
@@ -147,7 +147,7 @@ func (s *fsckState) listCurrentPaths(ctx context.Context, volume *client.Volume,
 
 // confirmPathsWithoutContents forgets each path that no longer leads to a file without contents. It then reports
 // false, because the file may have been moved.
-func (s *fsckState) confirmPathsWithoutContents(ctx context.Context, volumes fsckVolumes) (areConfirmed bool, err error) {
+func (s *State) confirmPathsWithoutContents(ctx context.Context, volumes checkedVolumes) (areConfirmed bool, err error) {
 	volumesByName := map[string]*client.Volume{}
 	for _, volume := range volumes {
 		volumesByName[volume.name] = volume.opened
@@ -188,7 +188,7 @@ func resolveFoundPath(ctx context.Context, volume *client.Volume, found []byte) 
 	return infos[len(infos)-1], nil
 }
 
-func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, files []string) error {
+func (s *State) addDamagedSnapshots(ctx context.Context, volume checkedVolume, files []string) error {
 	snapshots, err := volume.opened.ListSnapshots(ctx)
 	if isRemoved(err) {
 		return nil
@@ -214,7 +214,7 @@ func (s *fsckState) addDamagedSnapshots(ctx context.Context, volume fsckVolume, 
 }
 
 // listDamagedVolumes returns the names of those volumes that have a lost block.
-func (s *fsckState) listDamagedVolumes(volumes []*wire.Volume) (names []string) {
+func (s *State) listDamagedVolumes(volumes []*wire.Volume) (names []string) {
 	isDamaged := map[uint64]bool{}
 	for _, lost := range s.Blocks.Report.LostFiles {
 		isDamaged[uint64(lost.Volume)] = true
