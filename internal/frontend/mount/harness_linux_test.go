@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -32,6 +33,8 @@ const hangTimeout = 2 * time.Minute
 
 var leaseMode = flag.String("leases", "on", "the --leases of each mount whose test does not set it; CI runs on and off")
 
+var metaCount = flag.Int("meta-count", 0, "the number of metadata servers of each cluster whose test does not set it; .ci/test-kernel saves CPU time with 1")
+
 func TestMain(m *testing.M) {
 	if path := os.Getenv(writerPathVariable); path != "" {
 		log.Fatalf("the buffered writer was not killed: %v", runBufferedWriter(path))
@@ -56,6 +59,7 @@ func startClusterWithOptions(t *testing.T, options devcluster.Options) *devclust
 		}
 		report("FUSE is not available: mount tests need /dev/fuse, and root or fusermount3: %v", err)
 	}
+	options.MetaCount = cmp.Or(options.MetaCount, *metaCount)
 	return devclustertest.Start(t, options)
 }
 

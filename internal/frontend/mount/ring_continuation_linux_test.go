@@ -94,6 +94,10 @@ func newRandomBytes(size int) []byte {
 
 func testRingReadsPastEnd(f *fixture) {
 	sizes := []int{10, 4096, 100_000, requestSize - 16, requestSize, requestSize + 10, 2 * requestSize, 5*requestSize/2 + 1}
+	openFlags := []int{0, unix.O_DIRECT, unix.O_NONBLOCK}
+	if testing.Short() { // An emulated kernel transfers only a few MB/s.
+		sizes, openFlags = []int{10, 4096, requestSize}, []int{unix.O_DIRECT}
+	}
 	for _, size := range sizes {
 		f.writeFile(f.onB(fmt.Sprint(size)), string(newRandomBytes(size)))
 	}
@@ -102,7 +106,7 @@ func testRingReadsPastEnd(f *fixture) {
 	advancesDirectOffset := advancesRingOffset(f, unix.O_DIRECT)
 	const forceWorkerFlag = 16 // IOSQE_ASYNC
 	for _, directory := range []string{f.onA(""), filepath.Join(f.rootA, ".snapshots/ring", f.directory)} {
-		for _, flags := range []int{0, unix.O_DIRECT, unix.O_NONBLOCK} {
+		for _, flags := range openFlags {
 			for _, size := range sizes {
 				file := f.openFile(filepath.Join(directory, fmt.Sprint(size)), flags)
 				contents := newRandomBytes(size)

@@ -20,8 +20,13 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 )
 
-// splitCallSize is more than any request holds.
-const splitCallSize = 17 << 20
+// getSplitCallSize returns more than any request holds. With -short, that assumes the default fs.fuse.max_pages_limit.
+func getSplitCallSize() int {
+	if testing.Short() {
+		return 2 * requestSize
+	}
+	return 17 << 20
+}
 
 // reopenFile replaces the descriptor of file by a new one, with the same flags and offset.
 func reopenFile(file *os.File) error {
@@ -192,7 +197,7 @@ func testLargeAppendDuringForeignAppend(f *fixture, pager *mountProcess, write p
 	f.writeString(other, "b")
 	byteCount, err := finish()
 	require.NoError(f, err)
-	expected := "b" + repeatByte('a', splitCallSize)
+	expected := "b" + repeatByte('a', getSplitCallSize())
 	if f.isUntraceable {
 		expected = repeatByte('a', byteCount) + "b"
 	}
@@ -232,11 +237,11 @@ func testUntracedAppendersOfOneMount(f *fixture) {
 
 func testReadDuringOverwrite(f *fixture, pager *mountProcess, read positionalCall) {
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_CREATE)
-	require.NoError(f, other.Truncate(splitCallSize))
+	require.NoError(f, other.Truncate(int64(getSplitCallSize())))
 	descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
 	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return read(descriptor, buffer, 0) })
 	waitUntil(f.T, "the first part has been read", func() bool { return buffer[0] == 0 })
-	f.writeAt(other, repeatByte('b', splitCallSize), 0)
+	f.writeAt(other, repeatByte('b', getSplitCallSize()), 0)
 	byteCount, err := finish()
 	require.NoError(f, err)
 	require.Positive(f, byteCount)
@@ -346,18 +351,18 @@ func testReadsOfGrowingFile(f *fixture, read positionalCall) {
 	}
 }
 
-// startBlockedCall runs call with a buffer of splitCallSize bytes of value. Its last page is mapped from pager, which
+// startBlockedCall runs call with a buffer of getSplitCallSize() bytes of value. Its last page is mapped from pager, which
 // is stopped, so the call blocks in a page fault before its last request. finish lets it return.
 func (f *fixture) startBlockedCall(pager *mountProcess, value byte, call func([]byte) (int, error)) (buffer []byte, finish func() (int, error)) {
 	const protection = unix.PROT_READ | unix.PROT_WRITE
 	pageSize := os.Getpagesize()
-	buffer, err := unix.Mmap(-1, 0, splitCallSize, protection, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	buffer, err := unix.Mmap(-1, 0, getSplitCallSize(), protection, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	require.NoError(f, err)
 	f.Cleanup(func() { require.NoError(f, unix.Munmap(buffer)) })
-	copy(buffer, repeatByte(value, splitCallSize))
+	copy(buffer, repeatByte(value, getSplitCallSize()))
 	f.writeFile(f.onB("page"), repeatByte(value, pageSize))
 	page := f.openFile(strings.Replace(f.onB("page"), f.rootB, pager.path, 1), os.O_RDONLY)
-	_, err = unix.MmapPtr(int(page.Fd()), 0, unsafe.Pointer(&buffer[splitCallSize-pageSize]), uintptr(pageSize), protection, unix.MAP_PRIVATE|unix.MAP_FIXED)
+	_, err = unix.MmapPtr(int(page.Fd()), 0, unsafe.Pointer(&buffer[getSplitCallSize()-pageSize]), uintptr(pageSize), protection, unix.MAP_PRIVATE|unix.MAP_FIXED)
 	require.NoError(f, err)
 
 	var caller sync.WaitGroup
