@@ -43,11 +43,11 @@ Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond a fix. The ru
 | known3 | 1 across clients, otherwise 2 | On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*ReadDuringOverwrite` |
 | retry1 | 1 across clients, otherwise 2 | On ext4, 104 of 30,000 reads past the end mixed two versions. | `TestShortRingReadsHaveOneGeneration` |
 | ring1 | 1 | The continuation gets `ESTALE`, so the count is right. | `TestShortRingCalls` under `.ci/test-kernel`, `TestRequestIsTracedOnlyIfDescriptorAndRangeMatch` |
-| ring2 | 2 with `O_DIRECT`, otherwise 1 | On ext4, two writes at offset -1 with `O_DIRECT` both went to offset 0. A kernel that loses the offset without it was not available, so that refusal has only a unit test. | `TestSuspectOffsetsRefuseUntracedRequests` |
+| ring2 | 2 with `O_DIRECT`, otherwise 1 | On ext4, two writes at offset -1 with `O_DIRECT` both went to offset 0, also on 6.1 and 6.12. A kernel that loses the offset without it was not available, so that refusal has only a unit test. | `TestSuspectOffsetsRefuseUntracedRequests` |
 | batch6, maint5 | 1 | A caller outside the PID namespace gets `EPERM` for a truncate, also through a passed descriptor. | `TestAnonymousCallerCutsNothingThroughPassedDescriptor`, `TestAnonymousCallers` |
 | known23 | 1 | The check gets `ESTALE`. So does an untraced `fstat` on such a mount. | `TestUntracedAccessUsesNoOldModeOnCoveredMount` |
 | known39-rename | 3 | The kernel returns `EEXIST` after two `LOOKUP`s with the thread ID 0, and sends no `RENAME`. Each reply is true, and equal to that for a `stat`. Only refusing all lookups of such callers would avoid it. The target does exist. | `TestAnonymousCallers/EqualRenames` |
-| strict3-page | 2 | On ext4, a truncate to 100 bytes zeroed the second page of data that was already spliced into a pipe. | `TestRacingClientProcessesAreLinearizableUnderFaults` checks all other bytes. |
+| strict3-page | 2 | On ext4, a truncate to 100 bytes zeroed the second page of data that was already spliced into a pipe. On 6.1 and 6.12 it zeroed only the rest of the first page. | `TestRacingClientProcessesAreLinearizableUnderFaults` checks all other bytes. |
 | late1, page4, round1, file1 | Gone with their guards | doc4 describes the refusals that remain. | `TestRingOffsets` |
 | pass1 | Open | It concerns lookups, which this rule does not cover. | `TestUntracedLookupOfRenamedTarget` |
 
@@ -55,3 +55,9 @@ Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond a fix. The ru
 
 fio 3.33 passed `randrw` with `--verify=crc32c` for `io_uring` and `libaio`, with and without `O_DIRECT`, at 4 KiB and 4 MiB. MariaDB 10.11 with its defaults (`io_uring`, `O_DIRECT`) installed,
 loaded 50,000 rows, and passed `CHECK TABLE` before and after `SIGKILL`. Both ran on Linux 7.3.
+
+## Emulated kernels
+
+`.ci/test-kernel` first ran twelve tests at their full sizes, and had not finished after 16 minutes on a loaded host: the guest transfers a few MB/s, and one test reads about 600 MB.
+A CPU model without vector instructions, meant to avoid their emulation, showed no clear gain. The script now uses one metadata server, five tests, and smaller sizes under `-short`.
+The command that a refused mount prints was also run once in the guest with the real `sudo` and `kernel.yama.ptrace_scope=1`. Its test replaces `sudo` by a shell function.
