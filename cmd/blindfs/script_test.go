@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,9 +24,12 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"blindfs": main}) }
+
+var longScripts = []string{"backup", "bench", "demo", "fsck_damage", "grow", "members", "snapshot"}
 
 // TestScripts runs testdata/*.txtar against one cluster, each script in its own volume.
 func TestScripts(t *testing.T) {
@@ -42,6 +46,9 @@ func TestScripts(t *testing.T) {
 				return err
 			}
 			file.Volume = strings.TrimPrefix(filepath.Base(env.WorkDir), "script-")
+			if slices.Contains(longScripts, file.Volume) {
+				longtest.SkipUnlessEnabled(env.T().(testing.TB))
+			}
 			env.Setenv(config.EnvironmentVariable, filepath.Join(env.WorkDir, "client.toml"))
 			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, "cache"))
 			env.Setenv("GORACE", "atexit_sleep_ms=0")

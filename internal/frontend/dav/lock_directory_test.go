@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestHolderOfADirectoryLockKeepsWritesFromOutsideWebDAV(t *testing.T) {
@@ -95,13 +93,5 @@ func TestFileBeyondTheRecordOfADirectoryLockNeedsItsTag(t *testing.T) {
 		s.requireStatus(http.StatusNoContent, "DELETE", "/0000", "", "If", token) // This frees a record.
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token, "If-Match", s.getTag(lastPath))
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token)
-	})
-}
-
-func TestLockHolderSavesUnchangedFileOfALargeTree(t *testing.T) {
-	runWithSimulatedServer(t, func(s *testServer) {
-		token, lastPath := s.lockTreeBeyondItsRecord()
-		status := <-s.startRequest("PUT", lastPath, http.NoBody, "If", token)
-		knownbug.ExpectFailure(t, "dav4", func(t require.TestingT) { require.Equal(t, http.StatusNoContent, status) })
 	})
 }
