@@ -65,8 +65,11 @@ func (v *Volume) ListTrash(ctx context.Context) ([]TrashEntry, error) {
 // RestoreTrash moves an entry from the trash to destination or, if that is empty, to its Path, whose missing
 // directories it creates. It fails with [fs.ErrExist] rather than replace anything.
 //
+// RestoreTrash moves an entry from the trash to destination or, if that is empty, to its Path, whose missing
+// directories it creates. It fails with [fs.ErrExist] rather than replace anything.
+//
 // A directory comes back with the entries that were removed together with it: after the tree last gained an entry, and
-// without a pause of more than a minute. Those removed earlier, such as lock files and journals, stay in the trash.
+// without a pause of more than a minute. Those removed earlier stay in the trash.
 func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string) (TrashRestoration, error) {
 	result, err := v.unwrap().RestoreTrash(ctx, id, destination)
 	return TrashRestoration(result), err

@@ -35,7 +35,7 @@ type TrashRestoration struct {
 // directories it creates. It fails with Exists rather than replace anything.
 //
 // A directory comes back with the entries that were removed together with it: after the tree last gained an entry, and
-// without a pause of more than a minute. Those removed earlier, such as lock files and journals, stay in the trash.
+// without a pause of more than a minute. Those removed earlier stay in the trash.
 func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string) (result TrashRestoration, err error) {
 	defer wrapTrashError(ctx, fmt.Sprint("restore trash entry ", id), &err)
 	records, err := v.tree.ListTrash(ctx, id, id)
@@ -90,6 +90,9 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 	}
 	result.Path = "/" + strings.Join(target.resolvedNames, "/")
 	prefix, isSeen, isExcluded := strings.TrimSuffix(result.Path, "/")+"/", map[directoryName]bool{}, map[format.FileID]bool{}
+	if err := v.redirectToExistingDirectories(ctx, records, paths, prefix); err != nil {
+		return result, err
+	}
 	var selected []*namespace.TrashRecord
 	for index, record := range slices.Backward(records) {
 		if isLastRemoval(isSeen, record) && !isExcluded[record.Parent] && strings.HasPrefix(paths[index], prefix) && !record.Time.Before(since) {
@@ -100,6 +103,28 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 	}
 	err = v.restoreInPlace(ctx, selected, &result)
 	return result, err
+}
+
+// redirectToExistingDirectories changes the Parent of each record whose removed directory, above or below prefix, has the
+// path of an existing one. paths has the path of each record.
+func (v *Volume) redirectToExistingDirectories(ctx context.Context, records []*namespace.TrashRecord, paths []string, prefix string) error {
+	isRemoved, successors := map[format.FileID]bool{}, map[format.FileID]format.FileID{}
+	for index, record := range slices.Backward(records) {
+		if successor, exists := successors[record.Parent]; exists {
+			record.Parent = successor
+		}
+		isRemoved[record.Info.ID] = true
+		isRelevant := strings.HasPrefix(paths[index], prefix) || strings.HasPrefix(prefix, paths[index]+"/")
+		if !isRelevant || !record.Info.Mode.IsDir() || isRemoved[record.Parent] {
+			continue
+		}
+		if info, err := v.tree.Lookup(ctx, record.Parent, record.Name); ignoreMissing(err) != nil {
+			return err
+		} else if info.Mode.IsDir() {
+			successors[record.Info.ID] = info.ID
+		}
+	}
+	return nil
 }
 
 // isLastRemoval reports whether record is the last that has left its name unused. It must see the newest record first.

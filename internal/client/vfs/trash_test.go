@@ -171,6 +171,20 @@ func TestTrashFollowsRenamedAndRemovedDirectories(t *testing.T) {
 	})
 }
 
+func TestTrashRestoresBelowRecreatedDirectory(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		f.putFile("/a/b/one", "1")
+		f.putFile("/a/b/two", "2")
+		f.putFile("/a/c/three", "3")
+		f.removePaths("/a")
+		f.restorePath("/a/b/one", "")
+		_, err := f.RestoreTrashBelow(t.Context(), "/a", time.Time{})
+		require.NoError(t, err)
+		requireContents(t, f.Volume, "/a/b/two", "2")
+		requireContents(t, f.Volume, "/a/c/three", "3")
+	})
+}
+
 func TestTrashKeepsWritesToOpenFile(t *testing.T) {
 	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
 		for _, name := range []string{"/restored", "/purged"} {
