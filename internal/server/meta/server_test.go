@@ -226,6 +226,7 @@ func TestEndOfSessionAndUnlinkFreeContents(t *testing.T) {
 			Volume: testVolume, Operation: c.newOperation(c.openSession()),
 			Change: &wire.ChangeNamespaceRequest_Remove_{Remove: &wire.ChangeNamespaceRequest_Remove{Key: entry}},
 		})
+		mustCall(c, volumeShard, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: testVolume, Ids: []uint64{1}})
 		c.waitForReferencedBlocks(0)
 		require.True(c, c.isDeleted(linked))
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -33,6 +34,17 @@ func (s *simulation) createDeletionVolumes() {
 		require.NoError(s.t, err)
 		for index := range deletedFileCount {
 			createFile(s.t, volume, fmt.Sprint(index), []byte(name))
+		}
+	}
+}
+
+func (s *simulation) emptyDeletionVolumeTrashes() {
+	purger := s.cluster.Dial("purger", nil)
+	for _, name := range deletionVolumeNames {
+		volume, err := purger.OpenVolume(s.t.Context(), name)
+		require.NoError(s.t, err)
+		if err := volume.EmptyTrash(s.t.Context()); err != nil {
+			require.ErrorIs(s.t, err, errcode.UnsupportedVersion)
 		}
 	}
 }

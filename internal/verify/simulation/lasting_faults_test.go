@@ -54,6 +54,7 @@ func (s *simulation) runWithLastingFaults() {
 	s.finishWorkload()
 	s.finishLastingWorkload()
 	s.cluster.RequireEqualReplicas(s.pool, s.syncDelay, recoveryTimeout)
+	s.emptyDeletionVolumeTrashes()
 	s.checkNoOrphans()
 }
 
