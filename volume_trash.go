@@ -69,14 +69,14 @@ func (v *Volume) ListTrash(ctx context.Context) ([]TrashEntry, error) {
 // directories it creates. It fails with [fs.ErrExist] rather than replace anything.
 //
 // A directory comes back with the entries that were removed together with it: after the tree last gained an entry, and
-// without a pause of more than a minute. Those removed earlier stay in the trash.
+// without a pause of more than a minute. Those removed earlier stay in the trash, as does a rollback journal.
 func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string) (TrashRestoration, error) {
 	result, err := v.unwrap().RestoreTrash(ctx, id, destination)
 	return TrashRestoration(result), err
 }
 
 // RestoreTrashBelow restores the newest entry of each unused name that was removed below an existing directory at or
-// after since, which may be zero.
+// after since, which may be zero. It skips rollback journals.
 func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since time.Time) (TrashRestoration, error) {
 	result, err := v.unwrap().RestoreTrashBelow(ctx, directory, since)
 	return TrashRestoration(result), err

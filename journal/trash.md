@@ -21,8 +21,8 @@ The options were compared by reasoning; only the chosen ones were built.
 
 - `GetInode` at first served trashed inodes, for rekeying. Two mount tests showed that stale inodes then never gave `ESTALE`, so that needs a flag.
 - `--below` restored nothing once the directory had been created again. It now maps removed directories to existing ones by path.
-- The rule for trees was expected to exclude journals. It does not if `rm -r` follows SQLite's commit within a minute, and the journal then rolls the commit back. The shard sees the same sequence of unlinks in both cases. This is open.
-- A restored directory has its old ID. A mount that removed it while a process had it as its working directory lists it as empty. This is open.
+- The rule for trees was expected to exclude journals. It does not if `rm -r` follows SQLite's commit within a minute, and the journal then rolls the commit back. The shard sees the same sequence of unlinks in both cases. A second rule now uses the times (`client/vfs/trash_journal.go`). Without its comparison of the two intervals, "create b, write a, `rm -r`" would skip b; a match on the name would cover only SQLite.
+- A restored directory has its old ID. A mount that removed it while a process had it as its working directory listed it as empty, which the mount must solve.
 - Trashed blocks that a snapshot retains count as free in `df`, and their eviction frees nothing. This is open.
 
 ## Measurements
@@ -36,3 +36,4 @@ The options were compared by reasoning; only the chosen ones were built.
 
 The highest cost per entry was that of listing 1,000 entries in 1,000 existing directories, whose names were read one by one: 1.25, 0.90 and 0.92 s.
 Reading 32 at a time gave 0.35, 0.44 and 0.36 s in alternating runs. A restore takes three Raft commands per file, against one for a removal.
+With 128 restores at a time instead of 32, the large tree took 4.7 and 4.1 s, against 9.2 s in a run between them, and that listing 0.27 to 0.28 s.

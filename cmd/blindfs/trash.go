@@ -129,11 +129,11 @@ It undoes 'rm -r dir/*', and completes a restore that was interrupted.`,
 			return errcode.New(errcode.InvalidArgument, "path is %q, expected /dir/file in the same volume", destination+directory)
 		case len(ids) == 0:
 			result, err := volume.RestoreTrashBelow(command.Context(), directory, since)
-			return reportRestoration(command, result, err, "their names are in use")
+			return reportRestoration(command, result, err, "their names are in use, or they may be rollback journals")
 		}
 		for _, id := range ids {
 			result, restoreErr := volume.RestoreTrash(command.Context(), id, destination)
-			err = errors.Join(err, reportRestoration(command, result, restoreErr, "they were removed earlier; --below restores them too"))
+			err = errors.Join(err, reportRestoration(command, result, restoreErr, "they were removed earlier"))
 		}
 		return err
 	})

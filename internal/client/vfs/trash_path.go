@@ -79,17 +79,24 @@ func (v *Volume) findDirectoryNames(ctx context.Context, names map[format.FileID
 		if _, isListed := listedParents.LoadOrStore(info.Parent, true); err != nil || isListed {
 			return ignoreMissing(err)
 		}
-		for cursor, more := []byte(nil), true; more && err == nil; more = cursor != nil {
-			var entries []namespace.Entry
-			entries, cursor, err = v.tree.ReadDirectory(ctx, info.Parent, cursor)
-			mutex.Lock()
-			for _, entry := range entries {
-				if entry.Info.Mode.IsDir() {
-					names[entry.Info.ID] = directoryName{info.Parent, entry.Name}
-				}
+		return v.visitExistingEntries(ctx, info.Parent, &mutex, func(entry namespace.Entry) {
+			if entry.Info.Mode.IsDir() {
+				names[entry.Info.ID] = directoryName{info.Parent, entry.Name}
 			}
-			mutex.Unlock()
-		}
-		return ignoreMissing(err)
+		})
 	})
+}
+
+// visitExistingEntries calls visit, with mutex held, for each entry of directory. A removed directory has none.
+func (v *Volume) visitExistingEntries(ctx context.Context, directory format.FileID, mutex *sync.Mutex, visit func(namespace.Entry)) (err error) {
+	for cursor, more := []byte(nil), true; more && err == nil; more = cursor != nil {
+		var entries []namespace.Entry
+		entries, cursor, err = v.tree.ReadDirectory(ctx, directory, cursor)
+		mutex.Lock()
+		for _, entry := range entries {
+			visit(entry)
+		}
+		mutex.Unlock()
+	}
+	return ignoreMissing(err)
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// maxTreeRemovalPause is the longest service time between two removals that belong to the removal of one tree.
 	maxTreeRemovalPause = time.Minute
-	trashConcurrency    = 32
+	trashConcurrency    = 128
 )
 
 // TrashRestoration is the result of a restore, also of one that has failed halfway.
@@ -35,7 +35,7 @@ type TrashRestoration struct {
 // directories it creates. It fails with Exists rather than replace anything.
 //
 // A directory comes back with the entries that were removed together with it: after the tree last gained an entry, and
-// without a pause of more than a minute. Those removed earlier stay in the trash.
+// without a pause of more than a minute. Those removed earlier stay in the trash, as does a rollback journal.
 func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string) (result TrashRestoration, err error) {
 	defer wrapTrashError(ctx, fmt.Sprint("restore trash entry ", id), &err)
 	records, err := v.tree.ListTrash(ctx, id, id)
@@ -52,6 +52,7 @@ func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string
 			return result, err
 		}
 		descendants, result.SkippedCount = selectRemovedTree(top, records)
+		descendants = skipJournals(descendants, nil, &result)
 	}
 	if destination == "" {
 		result.Path, err = v.restoreToOrigin(ctx, top)
@@ -70,7 +71,7 @@ func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string
 }
 
 // RestoreTrashBelow restores the newest entry of each unused name that was removed below an existing directory at or
-// after since, which may be zero.
+// after since, which may be zero. It skips rollback journals.
 func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since time.Time) (result TrashRestoration, err error) {
 	defer wrapTrashError(ctx, fmt.Sprintf("restore trash below %q", directory), &err)
 	target, err := v.resolveExisting(ctx, directory, followSymlink)
@@ -101,7 +102,10 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 			isExcluded[record.Info.ID] = true
 		}
 	}
-	err = v.restoreInPlace(ctx, selected, &result)
+	existing, err := v.listExistingSiblings(ctx, selected)
+	if err == nil {
+		err = v.restoreInPlace(ctx, skipJournals(selected, existing, &result), &result)
+	}
 	return result, err
 }
 

@@ -185,6 +185,32 @@ func TestTrashRestoresBelowRecreatedDirectory(t *testing.T) {
 	})
 }
 
+func TestTrashRestoreSkipsRollbackJournal(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		beginTransaction := func() {
+			for _, name := range []string{"/d/database", "/d/journal"} {
+				f.putFile(name, "old")
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.NoError(t, f.OverwriteFile(t.Context(), "/d/database", []byte("new")))
+			time.Sleep(10 * time.Millisecond)
+		}
+		beginTransaction()
+		f.removePaths("/d/journal")
+		time.Sleep(100 * time.Millisecond)
+		f.removePaths("/d")
+		require.Equal(t, vfs.TrashRestoration{Path: "/d", RestoredCount: 2, SkippedCount: 1}, f.restorePath("/d", ""))
+		result, err := f.RestoreTrashBelow(t.Context(), "/d", time.Time{})
+		require.NoError(t, err)
+		require.Equal(t, vfs.TrashRestoration{Path: "/d", SkippedCount: 1}, result)
+		require.Equal(t, []string{"/d/journal"}, f.listPaths())
+
+		beginTransaction()
+		f.removePaths("/d/journal", "/d")
+		require.Equal(t, vfs.TrashRestoration{Path: "/d", RestoredCount: 3}, f.restorePath("/d", ""), "an unfinished transaction needs its journal")
+	})
+}
+
 func TestTrashKeepsWritesToOpenFile(t *testing.T) {
 	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
 		for _, name := range []string{"/restored", "/purged"} {
