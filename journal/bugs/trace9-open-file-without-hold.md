@@ -19,12 +19,13 @@ These are the durations of `Open` in the simulator, with a round trip of 30 ms:
 **Why it was dropped.** Reads that work on full disks began to fail, and any shorter timeout also expires on a slow link, where it restores the bug.
 By reasoning, readers would also use up the reserve that removals need. A longer grace period delays all reclamation, and only narrows the bug.
 
-**Fix.** The grace period is 40 s instead of 10 s while a session may be silent (`meta/namespace/grace_period.go`): for 8 s after the replicated silences listed one, the cluster group
-changed its term, or its local replica lacked a leader. That covers a session and one failover. A constant period of 30 s was rejected without a run: it would delay every erasure, and
+**Fix.** The grace period is 25 s instead of 10 s while a session may be silent (`meta/namespace/grace_period.go`): for 8 s after the replicated silences listed one, the cluster group
+changed its term, or its local replica lacked a leader. That covers a session's lease. The first version used 40 s, to cover a failover's extension too;
+`TestSeedsWithLastingFaults` then failed in 2 seeds, because a deletion must free its quota within 35 s. A constant period of 30 s was rejected without a run: it would delay every erasure, and
 exceed the bounds that the tests of flapping leaders put on one.
 
-**Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 30 s later. A new leader that finds unlinked files then refuses takeovers for as long.
+**Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 15 s later. A new leader that finds unlinked files then refuses takeovers for as long.
 
-**Limit.** Repeated failovers, or an outage of the cluster group, can keep a silent session alive for over 40 s. Its lease of 15 s has long ended by then, and the call fails with "file was deleted".
+**Limit.** A failover or outage of the cluster group can keep a silent session alive for over 25 s. Its lease of 15 s has ended by then, and the call fails with "file was deleted".
 
 **Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, which failed before.

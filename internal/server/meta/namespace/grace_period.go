@@ -12,9 +12,8 @@ import (
 // By default a pass takes 1 s.
 const (
 	passesPerGracePeriod = 10
-	// passesPerLongGracePeriod covers the delay of a hold, the session timeout of 15 s, the 12 s by which a failover
-	// extends that, and the client's reconnection.
-	passesPerLongGracePeriod = 4 * passesPerGracePeriod
+	// passesPerLongGracePeriod covers the delay of a hold, the session's lease of 15 s and the client's reconnection.
+	passesPerLongGracePeriod = 2 + 15 + minPassesWithoutSilence
 	// minPassesWithoutSilence exceeds the 6.25 s that a new leader of the cluster group takes to replicate a
 	// silence. It also lets a client that has renewed its session commit its holds.
 	minPassesWithoutSilence = 8
