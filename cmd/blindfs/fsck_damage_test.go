@@ -95,7 +95,10 @@ func checkDeletionDuringFsck[Request rpc.Message](t *testing.T, delay time.Durat
 			parent = directory.ID
 		}
 		administrator := cluster.Dial("administrator", nil)
-		deleteVolume := func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), simcluster.VolumeName)) }
+		deleteVolume := func() {
+			assert.NoError(t, administrator.DeleteVolume(t.Context(), simcluster.VolumeName))
+			assert.NoError(t, administrator.PurgeVolume(t.Context(), simcluster.VolumeName))
+		}
 		onListing.Store(&deleteVolume)
 		cluster.Net.SetHostFaults("checker", simnet.Faults{MinDelay: delay, MaxDelay: delay})
 		c, state := &connection{Client: cluster.Dial("checker", nil), config: cluster.NewClientConfig("pool")}, &keyed.State{}

@@ -43,7 +43,7 @@ func TestFsckCoversUndeletedVolume(t *testing.T) {
 				}
 				time.Sleep(10 * time.Second) // The cluster reaches its feature level.
 				runCommand("volume create old")
-				runCommand("snapshot create kept --volume old") // A volume without one is purged at once.
+				runCommand("snapshot create kept --volume old")
 				for _, name := range []string{simcluster.VolumeName, "old"} {
 					volume, err := cluster.Dial(name, nil).OpenVolume(t.Context(), name)
 					require.NoError(t, err)

@@ -50,18 +50,18 @@ func newVolumeCommand(app *application) *cobra.Command {
 func newVolumeDeleteCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "delete NAME [--yes]",
-		Short:   "Delete a volume with all its files and keys; only one with snapshots can be undeleted",
+		Short:   "Delete a volume with all its files and keys; it can be undeleted for 7 days",
 		Example: "  blindfs volume delete legal",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
-			if err := confirmDestruction(command, fmt.Sprintf("unless it has snapshots, deleting volume %q", arguments[0]), arguments[0]); err != nil {
+			if err := confirmDestruction(command, fmt.Sprintf("after 7 days, deleting volume %q", arguments[0]), arguments[0]); err != nil {
 				return err
 			}
 			if err := c.DeleteVolume(command.Context(), arguments[0]); err != nil {
 				return err
 			}
-			// A member of a purged volume may have lost all access.
-			if volume, err := c.getDeletedVolume(command.Context(), arguments[0]); err == nil {
+			// Below feature level 3, the servers purge a volume without snapshots at once.
+			if volume, err := c.GetDeletedVolume(command.Context(), arguments[0]); err == nil {
 				fmt.Fprintln(command.ErrOrStderr(), describeDeletion(volume))
 			}
 			return nil

@@ -79,6 +79,7 @@ func TestExtractCopiesEverything(t *testing.T) {
 		require.ErrorIs(t, f.extractPath(stream, "/sparse", f.Volume, "/absent/new"), errcode.NotFound)
 
 		require.NoError(t, f.member.DeleteVolume(f.ctx, volumeName))
+		require.NoError(t, f.member.PurgeVolume(f.ctx, volumeName))
 		require.NoError(t, f.member.CreateVolume(f.ctx, volumeName))
 		successor, err := f.member.OpenVolume(f.ctx, volumeName)
 		require.NoError(t, err)

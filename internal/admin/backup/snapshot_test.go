@@ -216,6 +216,7 @@ func TestTemporarySnapshotDoesNotDelayVolumeDeletion(t *testing.T) {
 		f.writeBackup()
 		require.NoError(t, f.Truncate(f.ctx, file, 0))
 		require.NoError(t, f.member.DeleteVolume(f.ctx, volumeName))
+		require.NoError(t, f.member.PurgeVolume(f.ctx, volumeName))
 		time.Sleep(time.Minute)
 		require.Zero(t, f.getStatus(f.source).StoredBytes)
 	})

@@ -27,7 +27,7 @@ func (c *Client) CreateVolume(ctx context.Context, name string) error {
 	return err
 }
 
-// DeleteVolume deletes a volume with its keys. Its blocks are collected in the background.
+// DeleteVolume ends all access to a volume. The servers purge it after wire.UndeletePeriod.
 func (c *Client) DeleteVolume(ctx context.Context, name string) error {
 	volume, err := CallCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
 	if err == nil {

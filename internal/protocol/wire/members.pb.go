@@ -1383,6 +1383,8 @@ type MemberCommand struct {
 	StartEpoch          *StartEpochRequest          `protobuf:"bytes,6,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
 	DeleteVolume        *DeleteVolumeRequest        `protobuf:"bytes,7,opt,name=delete_volume,json=deleteVolume,proto3" json:"delete_volume,omitempty"`
 	RevokeAdministrator *RevokeAdministratorRequest `protobuf:"bytes,8,opt,name=revoke_administrator,json=revokeAdministrator,proto3" json:"revoke_administrator,omitempty"`
+	// With delete_volume, from feature level 3 on: even a volume without snapshots can be undeleted.
+	AlwaysDeferPurge bool `protobuf:"varint,9,opt,name=always_defer_purge,json=alwaysDeferPurge,proto3" json:"always_defer_purge,omitempty"`
 	// From feature level 2 on: the sessions of the devices that this volume and key epoch removed have ended.
 	FinishRemoval *AccessChange `protobuf:"bytes,90,opt,name=finish_removal,json=finishRemoval,proto3" json:"finish_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1473,6 +1475,13 @@ func (x *MemberCommand) GetRevokeAdministrator() *RevokeAdministratorRequest {
 		return x.RevokeAdministrator
 	}
 	return nil
+}
+
+func (x *MemberCommand) GetAlwaysDeferPurge() bool {
+	if x != nil {
+		return x.AlwaysDeferPurge
+	}
+	return false
 }
 
 func (x *MemberCommand) GetFinishRemoval() *AccessChange {
@@ -1866,7 +1875,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\xfc\x04\n" +
+	"\x0e_session_owner\"\xaa\x05\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -1877,7 +1886,8 @@ const file_members_proto_rawDesc = "" +
 	"\vstart_epoch\x18\x06 \x01(\v2\x1a.blindfs.StartEpochRequestR\n" +
 	"startEpoch\x12A\n" +
 	"\rdelete_volume\x18\a \x01(\v2\x1c.blindfs.DeleteVolumeRequestR\fdeleteVolume\x12V\n" +
-	"\x14revoke_administrator\x18\b \x01(\v2#.blindfs.RevokeAdministratorRequestR\x13revokeAdministrator\x12<\n" +
+	"\x14revoke_administrator\x18\b \x01(\v2#.blindfs.RevokeAdministratorRequestR\x13revokeAdministrator\x12,\n" +
+	"\x12always_defer_purge\x18\t \x01(\bR\x10alwaysDeferPurge\x12<\n" +
 	"\x0efinish_removal\x18Z \x01(\v2\x15.blindfs.AccessChangeR\rfinishRemoval\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +

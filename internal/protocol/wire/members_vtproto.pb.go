@@ -1361,6 +1361,16 @@ func (m *MemberCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.AlwaysDeferPurge {
+		i--
+		if m.AlwaysDeferPurge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RevokeAdministrator != nil {
 		size, err := m.RevokeAdministrator.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2176,6 +2186,9 @@ func (m *MemberCommand) SizeVT() (n int) {
 	if m.RevokeAdministrator != nil {
 		l = m.RevokeAdministrator.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AlwaysDeferPurge {
+		n += 2
 	}
 	if m.FinishRemoval != nil {
 		l = m.FinishRemoval.SizeVT()
@@ -5654,6 +5667,26 @@ func (m *MemberCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlwaysDeferPurge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AlwaysDeferPurge = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishRemoval", wireType)

@@ -921,13 +921,15 @@ func (x *ChangedKey) GetEntry() *EntryValue {
 	return nil
 }
 
-// EndDeletionRequest undeletes or purges a volume that had snapshots when it was deleted.
+// EndDeletionRequest undeletes or purges a deleted volume.
 type EndDeletionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// Volume.purge_time, which keeps a delayed request from a later deletion.
-	PurgeTime     int64 `protobuf:"varint,2,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
-	Purge         bool  `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	PurgeTime int64 `protobuf:"varint,2,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
+	Purge     bool  `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	// See chain.SignDeviceProof. From feature level 3 on, a purge by a cluster administrator needs it.
+	DeviceProof   []byte `protobuf:"bytes,4,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +983,13 @@ func (x *EndDeletionRequest) GetPurge() bool {
 		return x.Purge
 	}
 	return false
+}
+
+func (x *EndDeletionRequest) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
 }
 
 // PendingSnapshot is the cluster group's record of a snapshot that shards may have, but clients cannot see.
@@ -1442,12 +1451,13 @@ const file_snapshot_proto_rawDesc = "" +
 	"ChangedKey\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\fR\bnameHash\x12)\n" +
-	"\x05entry\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x05entry\"a\n" +
+	"\x05entry\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x05entry\"\x84\x01\n" +
 	"\x12EndDeletionRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
 	"\n" +
 	"purge_time\x18\x02 \x01(\x03R\tpurgeTime\x12\x14\n" +
-	"\x05purge\x18\x03 \x01(\bR\x05purge\"\x8c\x01\n" +
+	"\x05purge\x18\x03 \x01(\bR\x05purge\x12!\n" +
+	"\fdevice_proof\x18\x04 \x01(\fR\vdeviceProof\"\x8c\x01\n" +
 	"\x0fPendingSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +

@@ -7,7 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
-// UndeletePeriod is the time from the deletion of a volume with snapshots to its purge.
+// UndeletePeriod is the time from the deletion of a volume to its purge.
 const UndeletePeriod = 7 * 24 * time.Hour
 
 // Methods on the snapshots of a volume. The cluster group serves all but StepSnapshot and ListChangedKeys.

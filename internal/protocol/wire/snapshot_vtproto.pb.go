@@ -779,6 +779,13 @@ func (m *EndDeletionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeviceProof) > 0 {
+		i -= len(m.DeviceProof)
+		copy(dAtA[i:], m.DeviceProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeviceProof)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Purge {
 		i--
 		if m.Purge {
@@ -1489,6 +1496,10 @@ func (m *EndDeletionRequest) SizeVT() (n int) {
 	}
 	if m.Purge {
 		n += 2
+	}
+	l = len(m.DeviceProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3532,6 +3543,37 @@ func (m *EndDeletionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Purge = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeviceProof = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

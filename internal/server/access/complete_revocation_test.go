@@ -224,6 +224,7 @@ func TestAdministratorCannotReadDeletedVolume(t *testing.T) {
 				deleteWithSnapshot(t, administrator)
 			} else {
 				require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
+				require.NoError(t, administrator.PurgeVolume(t.Context(), volumeName))
 			}
 			time.Sleep(10 * time.Second)
 			_, _, err := volume.ReadDirectory(t.Context(), format.RootID, nil)
@@ -271,6 +272,7 @@ func TestEveryMethodEnforcesVolumeState(t *testing.T) {
 				cluster = simcluster.Start(t, simcluster.Options{})
 				administrator = cluster.Dial("first", nil)
 				require.NoError(t, administrator.DeleteVolume(ctx, volumeName))
+				require.NoError(t, administrator.PurgeVolume(ctx, volumeName))
 				_, err = backup.Restore(ctx, administrator, &stream)
 				require.NoError(t, err)
 			}

@@ -182,7 +182,7 @@ func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
 			callClusterGroup(c, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: id})
 			if deleted := callClusterGroup(c, wire.ListVolumes, &wire.ListVolumesRequest{Deleted: true}).Volumes; len(deleted) > 0 {
 				require.Equal(t, name, deleted[0].Name)
-				callClusterGroup(c, wire.EndDeletion, &wire.EndDeletionRequest{Volume: id, PurgeTime: deleted[0].PurgeTime, Purge: isPurged})
+				callClusterGroup(c, wire.EndDeletion, &wire.EndDeletionRequest{Volume: id, PurgeTime: deleted[0].PurgeTime, Purge: isPurged, DeviceProof: administrator.SignDeviceProof(id)})
 			}
 		}
 

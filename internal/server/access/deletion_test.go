@@ -32,7 +32,10 @@ func TestTrapReadDuringPurgeStopsNoServer(t *testing.T) {
 		cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
 		var deletion sync.WaitGroup
 		defer deletion.Wait()
-		deletion.Go(func() { assert.NoError(t, administrator.DeleteVolume(t.Context(), volumeName)) })
+		deletion.Go(func() {
+			assert.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
+			assert.NoError(t, administrator.PurgeVolume(t.Context(), volumeName))
+		})
 		for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); {
 			if _, err := volume.Resolve(t.Context(), []string{"directory", "0"}); err != nil {
 				require.Contains(t, []errcode.Code{errcode.NotFound, errcode.FileDeleted, errcode.PermissionDenied}, errcode.GetCode(err), "%v", err)

@@ -13,6 +13,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -112,6 +113,9 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
 	}
 	requirement := r.getRequirement(request)
+	if proven, ok := request.(provenRequest); ok && requirement.Scope == ScopeVolume && !caller.IsMember {
+		return g.deferDeviceCheck(caller, requirement, proven.GetDeviceProof()), nil
+	}
 	switch isDecided, err := g.checkRequirement(caller, requirement, nil); {
 	case !isDecided:
 		return g.deferDecision(caller, requirement), nil
@@ -139,6 +143,16 @@ func newRevokedError(name string) error {
 // deferDecision is a function of its own, so that the closure's variables are allocated only on a miss.
 func (g *Gate) deferDecision(caller rpc.Peer, requirement Requirement) func(context.Context) error {
 	return func(ctx context.Context) error { return g.Authorize(ctx, caller, requirement) }
+}
+
+func (g *Gate) deferDeviceCheck(caller rpc.Peer, requirement Requirement, proof []byte) func(context.Context) error {
+	return func(ctx context.Context) error {
+		deviceKey, proofErr := chain.VerifyDeviceProof(requirement.Volume, proof)
+		if err := cmp.Or(g.Authorize(ctx, caller, requirement), proofErr); err != nil {
+			return err
+		}
+		return g.Authorize(ctx, rpc.NewMemberPeer(deviceKey), RequireRole(requirement.Role, requirement.Volume))
+	}
 }
 
 // Authorize returns nil if the client meets requirement. It blocks only on a cache miss.

@@ -43,6 +43,10 @@ type Requirement struct {
 	NewestKeyEpoch uint32
 }
 
+// provenRequest is a request with a proof of the sender's device (see chain.SignDeviceProof). In ScopeVolume, that device
+// needs the role even if the sender is a cluster administrator.
+type provenRequest interface{ GetDeviceProof() []byte }
+
 // RequireRole returns the requirement of role in volume.
 func RequireRole(role wire.Role, volume uint64) Requirement {
 	return Requirement{Scope: ScopeVolume, Role: role, Volume: volume}

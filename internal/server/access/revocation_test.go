@@ -363,6 +363,7 @@ func TestDeletedVolumeIsCollected(t *testing.T) {
 		record, err := administrator.FetchVolume(ctx, volumeName)
 		require.NoError(t, err)
 		require.NoError(t, administrator.DeleteVolume(ctx, volumeName))
+		require.NoError(t, administrator.PurgeVolume(ctx, volumeName))
 		_, err = volumeToDelete.Create(ctx, format.RootID, "late", namespace.NewInode{Mode: 0o644, Data: []byte("late")})
 		require.ErrorContains(t, err, "was deleted")
 

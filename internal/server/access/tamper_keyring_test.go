@@ -122,6 +122,7 @@ func TestKeyringOfDeletedVolumeIsRefusedUnderReusedName(t *testing.T) {
 					administrator = cluster.Dial("creator", func(config *client.Config) { config.Trust = m.config.Trust })
 				}
 				require.NoError(t, administrator.DeleteVolume(ctx, volumeName))
+				require.NoError(t, administrator.PurgeVolume(ctx, volumeName))
 				require.NoError(t, administrator.CreateVolume(ctx, volumeName))
 				switch source {
 				case "opened both", "opened":

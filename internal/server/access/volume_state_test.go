@@ -93,7 +93,7 @@ func TestEveryMethodEnforcesRoleInDeletedVolume(t *testing.T) {
 		for _, p := range probes[:len(probes)-2] {
 			p.assertLowestLevel(t, callers, p.lowest) // This fills the servers' caches.
 		}
-		_, err := openVolume(t, administrator).CreateSnapshot(t.Context(), "kept") // A volume without one is purged at once.
+		_, err := openVolume(t, administrator).CreateSnapshot(t.Context(), "kept")
 		require.NoError(t, err)
 		require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
 		for _, p := range probes {
@@ -125,6 +125,7 @@ func TestEveryMethodEnforcesRoleInPurgedVolume(t *testing.T) {
 			p.assertLowestLevel(t, callers, p.lowest) // This fills the servers' caches.
 		}
 		require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
+		require.NoError(t, administrator.PurgeVolume(t.Context(), volumeName))
 		for _, p := range probes {
 			if expected, isException := exceptions[p.methodName]; isException && p.needsRole() {
 				p.assertLowestLevel(t, callers, expected)

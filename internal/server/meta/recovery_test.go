@@ -130,6 +130,7 @@ func (s *recoveryScenario) runRandomStep(untouchedNames []string) {
 		name := s.newName("volume")
 		require.NoError(s, s.admin.CreateVolume(s.Context(), name))
 		require.NoError(s, s.admin.DeleteVolume(s.Context(), name))
+		require.NoError(s, s.admin.PurgeVolume(s.Context(), name))
 	default:
 		require.NoError(s, s.admin.Close())
 		time.Sleep(time.Duration(s.random.IntN(20)) * time.Second) // Garbage is collected.
@@ -388,6 +389,7 @@ func (s *recoveryScenario) run(stale *simcluster.Node, lost []*simcluster.Node, 
 	}
 	require.NoError(s, s.volume.EmptyTrash(s.Context()))
 	require.NoError(s, s.admin.DeleteVolume(s.Context(), otherVolumeName))
+	require.NoError(s, s.admin.PurgeVolume(s.Context(), otherVolumeName))
 	s.waitForStatus("nothing is stored", func(status *wire.ClusterStatus) bool { return status.Healthy && status.StoredBytes == 0 })
 }
 

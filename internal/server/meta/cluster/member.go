@@ -181,7 +181,7 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 	case command.StartEpoch != nil:
 		return applyStartEpoch(tx, command.StartEpoch)
 	case command.DeleteVolume != nil:
-		return applyDeleteVolume(tx, command.DeleteVolume.Volume)
+		return applyDeleteVolume(tx, command.DeleteVolume.Volume, command.AlwaysDeferPurge)
 	case command.RevokeAdministrator != nil:
 		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
 	case command.FinishRemoval != nil:

@@ -29,7 +29,7 @@ func TestUnconfirmedVolumeIsNeitherExpiredNorPurged(t *testing.T) {
 			storeSnapshot(tx, id, &wire.SnapshotInfo{Id: 2 * id, Name: "old", IntervalSeconds: 60})
 			storeSnapshot(tx, id, &wire.SnapshotInfo{Id: 2*id + 1, Name: "new", IntervalSeconds: 60})
 		}
-		err = errors.Join(err, applySetSchedule(tx, &wire.SnapshotSchedule{Volume: scheduled, IntervalSeconds: 60, KeepCount: 1}), applyDeleteVolume(tx, deleted))
+		err = errors.Join(err, applySetSchedule(tx, &wire.SnapshotSchedule{Volume: scheduled, IntervalSeconds: 60, KeepCount: 1}), applyDeleteVolume(tx, deleted, true))
 		advanceServiceTime(tx, 2*time.Hour)
 		purges := &purger{service: &service{}}
 		purges.config.UndeletePeriod = time.Minute

@@ -1,7 +1,7 @@
 package cluster
 
-// The administrators of a volume with snapshots have asked that mistakes can be undone. So its deletion only ends
-// all access at first. It keeps its name, keys and data until it is purged.
+// The deletion of a volume only ends all access at first. It keeps its name, keys and data until it is purged, which
+// only one of its own administrators can ask for before wire.UndeletePeriod has passed.
 
 import (
 	"context"
@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -39,13 +41,13 @@ func checkNotDeleted(reader kv.Reader, volumeName string, code errcode.Code) err
 	return nil
 }
 
-// applyDeleteVolume purges a volume without snapshots at once.
-func applyDeleteVolume(tx *auditWriter, id uint64) error {
+// applyDeleteVolume purges a volume without snapshots at once, unless alwaysDefersPurge is set.
+func applyDeleteVolume(tx *auditWriter, id uint64, alwaysDefersPurge bool) error {
 	volume, snapshots := findVolume(tx, id), listSnapshots(tx, id)
 	if err := checkNotHeld(snapshots...); err != nil || volume == nil || getPurgeTime(tx, volume.Name) != 0 {
 		return err
 	}
-	if len(snapshots) == 0 {
+	if len(snapshots) == 0 && !alwaysDefersPurge {
 		purgeVolume(tx, volume)
 		return nil
 	}
@@ -96,6 +98,10 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 
 func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {
 	isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume)
+	if err == nil && !isPurged && request.Purge && !peer.IsMember && s.features.HasLevel(format.FeatureLevel3) {
+		err = s.checkDeviceProof(request)
+	}
+	request.DeviceProof = nil // A reader of the log could use it again.
 	switch {
 	case err == nil && !isPurged:
 		err = s.proposeEndDeletion(ctx, origin, peer.Name, request)
@@ -103,6 +109,20 @@ func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, p
 		err = errcode.New(errcode.NotFound, "volume %016x was purged", request.Volume)
 	}
 	return &wire.Empty{}, err
+}
+
+// checkDeviceProof follows a linearizable read. Like any signature, the proof also counts while the members are suspended.
+func (s *service) checkDeviceProof(request *wire.EndDeletionRequest) error {
+	deviceKey, err := chain.VerifyDeviceProof(request.Volume, request.DeviceProof)
+	if err != nil {
+		return err
+	}
+	return s.group.ReadLocal(func(reader kv.Reader) error {
+		if volume := findVolume(reader, request.Volume); volume != nil {
+			return checkSigner(reader, volume, deviceKey)
+		}
+		return nil
+	})
 }
 
 func (s *service) proposeEndDeletion(ctx context.Context, origin *rpc.Mutation, caller string, request *wire.EndDeletionRequest) error {

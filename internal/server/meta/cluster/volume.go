@@ -190,7 +190,7 @@ func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, 
 	if isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume); err != nil || isPurged && peer.IsMember {
 		return &wire.Empty{}, err
 	}
-	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request})
+	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request, AlwaysDeferPurge: s.features.HasLevel(format.FeatureLevel3)})
 }
 
 // handleGetVolume does not tell a device whether a volume exists unless it is a member.

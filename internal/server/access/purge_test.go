@@ -1,0 +1,51 @@
+package access_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestOnlyVolumeAdministratorMakesDeletionFinal(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
+		file := clienttest.CreateFile(t, cluster.OpenVolume("creator"), []byte("brief"))
+		writer, writerConfig := cluster.AddMember(administrator, simcluster.VolumeName, "writer", wire.Role_WRITER)
+		operator := cluster.Dial("operator", func(config *client.Config) { config.Identity = nil })
+		certifiedWriter := cluster.Dial("certified", func(config *client.Config) { config.Identity = writerConfig.Identity })
+
+		require.NoError(t, operator.DeleteVolume(ctx, simcluster.VolumeName))
+		for _, caller := range []*client.Client{operator, writer, certifiedWriter} {
+			require.ErrorIs(t, caller.PurgeVolume(ctx, simcluster.VolumeName), errcode.PermissionDenied)
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, operator.UndeleteVolume(ctx, simcluster.VolumeName))
+		require.Equal(t, "brief", string(clienttest.ReadFile(t, cluster.OpenVolume("reader"), file)))
+
+		require.NoError(t, operator.DeleteVolume(ctx, simcluster.VolumeName))
+		require.NoError(t, administrator.PurgeVolume(ctx, simcluster.VolumeName))
+		require.ErrorIs(t, operator.UndeleteVolume(ctx, simcluster.VolumeName), errcode.NotFound)
+	})
+}
+
+// A replica of the previous release purges a volume without snapshots, so all replicas must.
+func TestDeletionAtFeatureLevel2(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
+		require.NoError(t, administrator.CreateVolume(ctx, "plain"))
+		require.NoError(t, administrator.DeleteVolume(ctx, "plain"))
+		require.ErrorIs(t, administrator.UndeleteVolume(ctx, "plain"), errcode.NotFound)
+
+		_, err := cluster.OpenVolume("creator").CreateSnapshot(ctx, "kept")
+		require.NoError(t, err)
+		require.NoError(t, administrator.DeleteVolume(ctx, simcluster.VolumeName))
+		require.NoError(t, administrator.PurgeVolume(ctx, simcluster.VolumeName))
+	})
+}
