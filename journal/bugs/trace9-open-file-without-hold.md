@@ -19,13 +19,13 @@ These are the durations of `Open` in the simulator, with a round trip of 30 ms:
 **Why it was dropped.** Reads that work on full disks began to fail, and any shorter timeout also expires on a slow link, where it restores the bug.
 By reasoning, readers would also use up the reserve that removals need. A longer grace period delays all reclamation, and only narrows the bug.
 
-**Fix.** The grace period is 25 s instead of 10 s while a session may be silent (`meta/namespace/grace_period.go`): for 8 s after the replicated silences listed one, the cluster group
-changed its term, or its local replica lacked a leader. That covers a session's lease. The first version used 40 s, to cover a failover's extension too;
-`TestSeedsWithLastingFaults` then failed in 2 seeds, because a deletion must free its quota within 35 s. A constant period of 30 s was rejected without a run: it would delay every erasure, and
+**Fix.** The grace period is 20 s instead of 10 s while a session may be silent (`meta/namespace/grace_period.go`): for 3 s after the replicated silences listed one or the cluster group's
+replica lacked a leader, and for 7 s after an election there. That covers a session's lease. The first version used 40 s, to cover a failover's extension too;
+`TestSeedsWithLastingFaults` then failed in 2 seeds, because a deletion must free its quota within 35 s. So did 25 s. A constant period of 30 s was rejected without a run: it would delay every erasure, and
 exceed the bounds that the tests of flapping leaders put on one.
 
-**Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 15 s later. A new leader that finds unlinked files then refuses takeovers for as long.
+**Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 10 s later. A new leader that finds unlinked files then refuses takeovers for as long.
 
-**Limit.** A failover or outage of the cluster group can keep a silent session alive for over 25 s. Its lease of 15 s has ended by then, and the call fails with "file was deleted".
+**Limit.** A failover or outage of the cluster group can keep a silent session alive for over 20 s. Its lease of 15 s has ended by then, and the call fails with "file was deleted".
 
 **Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, which failed before.
