@@ -104,7 +104,9 @@ func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, p
 	request.DeviceProof = nil // A reader of the log could use it again.
 	switch {
 	case err == nil && !isPurged:
-		err = s.proposeEndDeletion(ctx, origin, peer.Name, request)
+		if err = s.proposeEndDeletion(ctx, origin, peer.Name, request); err == nil && request.Purge {
+			err = s.enforceAccessLog(ctx)
+		}
 	case err == nil && !request.Purge:
 		err = errcode.New(errcode.NotFound, "volume %016x was purged", request.Volume)
 	}
