@@ -89,7 +89,7 @@ func newRevokeAdministratorCommand(app *application) *cobra.Command {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: no client has connected as %q, so check the name. These administrators keep their access: %q.\n", name, response.KnownNames)
 			}
 			if len(response.UnconfirmedServers) > 0 {
-				return errcode.New(errcode.Unavailable, "%q is revoked, but the servers %q have not confirmed it; one that is running serves that certificate until it reaches the metadata servers",
+				return errcode.New(errcode.Unavailable, "%q is revoked, but the servers %q have not confirmed it; one that is running accepts rescue commands from that certificate until it reaches the metadata servers",
 					name, response.UnconfirmedServers)
 			}
 			if len(response.UnconfirmedShards) > 0 {

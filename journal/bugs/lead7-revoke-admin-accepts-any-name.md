@@ -13,4 +13,8 @@ Requiring a lease instead would stop administrators' reads in every outage of th
 **Cost.** One command per name. `revoke-admin` exits with 5 while a server is down.
 
 **Test.** `recover.txtar`, `TestAdministratorRevocationNamesSilentServers`.
-Expected to fail: `TestCutOffServerRefusesRevokedAdministrator`.
+
+## A server that is cut off
+
+Administrators now need the lease too, so such a server stops serving them after 5 s, as it does members (`TestCutOffServerRefusesRevokedAdministrator`).
+The rescue commands have no fix: they exist for a server without a quorum, which cannot tell an outage from a partition behind which a revocation was committed.

@@ -9,7 +9,9 @@
 **Fix.** Without a lease, a metadata server looks the caller up in its replica of the access log, and in the entries that it has not applied: after a crash the revocation may be only there.
 Before a forced rejoin it also asks its peers, since its own disk may be empty.
 
-**Cost.** `force-rejoin` waits up to 2 s on each server for a peer that does not answer. A storage server that restarts during an outage still shows its statistics to a revoked
-operator, and accepts signed credentials from one. `TestStorageServerRefusesRevokedOperatorAfterRestartInOutage` shows the former as a known bug.
+**Cost.** `force-rejoin` waits up to 2 s on each server for a peer that does not answer.
+
+**Storage servers.** One that restarted during an outage still served a revoked operator. The stored list of [oper10](oper10-recovery-revives-administrator.md) fixes that,
+and replaces the lookup in the replica. `TestStorageServerRefusesRevokedOperatorAfterRestartInOutage` failed before.
 
 **Test.** `TestRevokedAdministratorCannotForceRejoin`.

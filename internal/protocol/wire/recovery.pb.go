@@ -305,7 +305,7 @@ func (x *RepairCommand) GetIncompleteFileKeys() [][]byte {
 	return nil
 }
 
-// RevokedAdministrators is what one server's replica of the cluster group says, without a quorum.
+// RevokedAdministrators has the certificate names that one server refuses.
 type RevokedAdministrators struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -355,9 +355,11 @@ type RecoveryNumber struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The metadata servers that the storage server has recorded or, in a request, must record before it answers.
-	MetaNames     []string `protobuf:"bytes,2,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MetaNames []string `protobuf:"bytes,2,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
+	// Responses only: the certificate names that the storage server refuses.
+	RevokedAdministrators []string `protobuf:"bytes,3,rep,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecoveryNumber) Reset() {
@@ -400,6 +402,13 @@ func (x *RecoveryNumber) GetNumber() uint32 {
 func (x *RecoveryNumber) GetMetaNames() []string {
 	if x != nil {
 		return x.MetaNames
+	}
+	return nil
+}
+
+func (x *RecoveryNumber) GetRevokedAdministrators() []string {
+	if x != nil {
+		return x.RevokedAdministrators
 	}
 	return nil
 }
@@ -476,11 +485,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\x11completed_version\x18\x05 \x01(\x04R\x10completedVersion\x120\n" +
 	"\x14incomplete_file_keys\x18\x06 \x03(\fR\x12incompleteFileKeys\"-\n" +
 	"\x15RevokedAdministrators\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"G\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"~\n" +
 	"\x0eRecoveryNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
-	"meta_names\x18\x02 \x03(\tR\tmetaNames\">\n" +
+	"meta_names\x18\x02 \x03(\tR\tmetaNames\x125\n" +
+	"\x16revoked_administrators\x18\x03 \x03(\tR\x15revokedAdministrators\">\n" +
 	"\x13ForceRejoinResponse\x12'\n" +
 	"\x0frecovery_number\x18\x01 \x01(\rR\x0erecoveryNumberB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

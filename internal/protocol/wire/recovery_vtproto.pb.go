@@ -341,6 +341,15 @@ func (m *RecoveryNumber) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedAdministrators) > 0 {
+		for iNdEx := len(m.RevokedAdministrators) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedAdministrators[iNdEx])
+			copy(dAtA[i:], m.RevokedAdministrators[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedAdministrators[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.MetaNames) > 0 {
 		for iNdEx := len(m.MetaNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MetaNames[iNdEx])
@@ -522,6 +531,12 @@ func (m *RecoveryNumber) SizeVT() (n int) {
 	}
 	if len(m.MetaNames) > 0 {
 		for _, s := range m.MetaNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RevokedAdministrators) > 0 {
+		for _, s := range m.RevokedAdministrators {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1314,6 +1329,42 @@ func (m *RecoveryNumber) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.MetaNames = append(m.MetaNames, stringValue)
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAdministrators", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RevokedAdministrators = append(m.RevokedAdministrators, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -10,7 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -23,6 +22,11 @@ func TestCutOffServerRefusesRevokedAdministrator(t *testing.T) {
 			_, err := wire.GetStorageStats.Call(t.Context(), pool, server.GetAddress(), &wire.Empty{})
 			return err
 		}
+		readBlock := func() error {
+			blocks := &wire.FragmentRange{Volume: 1, File: make([]byte, 16), WriteId: make([]byte, 16), BlockCount: 1}
+			_, err := wire.Get.Call(t.Context(), pool, server.GetAddress(), &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
+			return err
+		}
 		time.Sleep(time.Second) // The storage servers register.
 		require.NoError(t, fetchStatistics())
 
@@ -31,8 +35,8 @@ func TestCutOffServerRefusesRevokedAdministrator(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{server.Name}, response.UnconfirmedServers)
 		time.Sleep(time.Minute)
-		err = fetchStatistics()
-		knownbug.ExpectFailure(t, "lead7", func(t require.TestingT) { require.Error(t, err) })
+		require.ErrorContains(t, readBlock(), "read access rights")
+		require.NoError(t, fetchStatistics(), "a rescue command needs no lease")
 
 		cluster.Net.Heal()
 		time.Sleep(time.Minute)

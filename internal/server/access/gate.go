@@ -7,7 +7,7 @@
 //   - The cache holds only facts that admit a request, so a new member or volume needs no invalidation.
 //   - Every change that can withdraw such a fact is an entry of the access log. The cache is exact as
 //     of the newest entry that the gate has applied.
-//   - A role or key epoch is used only within LeaseTimeout of the start of a read that reached the end
+//   - Outside ScopeRescue and ScopeAny, a request is admitted only within LeaseTimeout of the start of a read that reached the end
 //     of the log. So a change is in force on a server once that server has refreshed, or else after
 //     LeaseTimeout, even if the server is paused or partitioned.
 package access
@@ -17,10 +17,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
@@ -42,13 +44,11 @@ const (
 // Source answers a wire.ReadAccessRequest.
 type Source func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error)
 
-// RevocationCheck reports, without a quorum, whether the administrator name is known to be revoked.
-type RevocationCheck func(ctx context.Context, name, methodName string) (bool, error)
-
 // Gate is the rpc.Authorizer of one server. It is safe for concurrent use.
 type Gate struct {
-	// IsRevoked, if set before the server serves, decides the requests of ScopeRescue while the gate has no lease.
-	IsRevoked RevocationCheck
+	// CollectRevocations, if set before the server serves, returns the administrators that other servers know to be
+	// revoked. The gate asks before a forced rejoin, unless it has a lease.
+	CollectRevocations func(context.Context, *wire.ForceRejoinRequest) ([]string, error)
 
 	server    *rpc.Server
 	source    Source
@@ -70,9 +70,14 @@ type Gate struct {
 	// revocationCount counts the applied revocations of administrators.
 	revocationCount atomic.Uint64
 
-	// mutex serializes all changes to the fields above.
+	// mutex serializes the changes to the fields above, except for new revocations.
 	mutex     failstop.Mutex
 	factCount int
+
+	// writeRevocations is nil until LoadRevocations, and runs under saveLock.
+	writeRevocations     func(content []byte) error
+	saveLock             *semaphore.Weighted
+	savedRevocationCount atomic.Uint64
 }
 
 // membership is the key of a device's role. Volume 0 stands for any role in any volume.
@@ -83,7 +88,7 @@ type membership struct {
 
 // NewGate returns a Gate and installs it in server. The caller runs Run for as long as it serves.
 func NewGate(server *rpc.Server, source Source, logger *slog.Logger) *Gate {
-	g := &Gate{server: server, source: source, logger: logger, rules: map[string]rule{}, startTime: time.Now()}
+	g := &Gate{server: server, source: source, logger: logger, rules: map[string]rule{}, startTime: time.Now(), saveLock: semaphore.NewWeighted(1)}
 	for _, r := range listRules() {
 		g.rules[r.methodName] = r
 	}
@@ -93,6 +98,9 @@ func NewGate(server *rpc.Server, source Source, logger *slog.Logger) *Gate {
 
 // Run renews the lease until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saver.Go(func() { g.keepRevocationsSaved(ctx) })
 	for range periodic.ImmediateTicks(ctx, refreshInterval) {
 		if _, err := g.readFacts(ctx, &wire.ReadAccessRequest{}); err != nil {
 			g.logger.Debug("access log refresh failed", "error", err)
@@ -103,7 +111,7 @@ func (g *Gate) Run(ctx context.Context) {
 // HandleRefresh returns once the gate enforces every change that was committed before the call.
 func (g *Gate) HandleRefresh(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.Empty, error) {
 	_, err := g.readFacts(ctx, &wire.ReadAccessRequest{})
-	return &wire.Empty{}, err
+	return &wire.Empty{}, cmp.Or(err, g.saveRevocations(ctx))
 }
 
 // CheckRequest implements rpc.Authorizer.
@@ -116,23 +124,28 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 	if proven, ok := request.(provenRequest); ok && requirement.Scope == ScopeVolume && !caller.IsMember {
 		return g.deferDeviceCheck(caller, requirement, proven.GetDeviceProof()), nil
 	}
-	switch isDecided, err := g.checkRequirement(caller, requirement, nil); {
-	case !isDecided:
+	isDecided, err := g.checkRequirement(caller, requirement, nil)
+	if !isDecided {
 		return g.deferDecision(caller, requirement), nil
-	case err == nil && requirement.Scope == ScopeRescue && g.IsRevoked != nil && g.hasLeaseEnded():
-		return g.deferRevocationCheck(caller.Name, methodName), nil
-	default:
-		return nil, err
 	}
+	if rejoin, ok := request.(*wire.ForceRejoinRequest); ok && err == nil && g.CollectRevocations != nil && g.hasLeaseEnded() {
+		return g.deferRejoinCheck(caller.Name, rejoin), nil
+	}
+	return nil, err
 }
 
-func (g *Gate) deferRevocationCheck(name, methodName string) func(context.Context) error {
+func (g *Gate) deferRejoinCheck(callerName string, request *wire.ForceRejoinRequest) func(context.Context) error {
 	return func(ctx context.Context) error {
-		isRevoked, err := g.IsRevoked(ctx, name, methodName)
-		if isRevoked {
-			return newRevokedError(name)
+		names, err := g.CollectRevocations(ctx, request)
+		if err != nil {
+			return err
 		}
-		return err
+		// A refusal adopts nothing, so that the operator can still leave out a server whose list is false.
+		if slices.Contains(names, callerName) {
+			return newRevokedError(callerName)
+		}
+		g.addRevocations(names)
+		return g.saveRevocations(ctx)
 	}
 }
 
@@ -230,7 +243,7 @@ func loadFact[Key comparable, Value any](facts *sync.Map, key Key, value *Value)
 // loadCached fills in the facts that decideRequest needs, and reports whether the cache has them all.
 func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
 	needsRole := caller.IsMember && r.Scope != ScopeAny
-	if g.leaseEnd.Load() == 0 || (needsRole || r.HasCiphertext) && g.hasLeaseEnded() {
+	if g.leaseEnd.Load() == 0 || r.Scope != ScopeAny && g.hasLeaseEnded() {
 		return false
 	}
 	// Only a volume that is not deleted has a cached role or key epoch.
@@ -350,8 +363,7 @@ func (g *Gate) applyChange(change *wire.AccessChange) {
 	isAffected := map[rpc.Peer]bool{}
 	for _, principal := range change.Principals {
 		if change.Volume == 0 {
-			g.revokedAdministrators.Store(principal, nil)
-			g.revocationCount.Add(1)
+			g.addRevocations([]string{principal})
 		}
 		g.roles.Delete(membership{principal, change.Volume})
 		g.roles.Delete(membership{principal, 0})

@@ -1,47 +1,45 @@
 package meta
 
-// Without a quorum, the gate cannot read which administrators are revoked. It then uses what the replicas store.
+// The disk of a server in a forced rejoin may be old or empty, and the rejoin can lose revocations. So its gate first
+// adopts those that the other servers have stored, and the next leader of the cluster group commits them again.
 
 import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"github.com/blindfs/blindfs/internal/base/timing"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 )
 
-// revocationQueryTimeout is how long a forced rejoin waits for the revocations of another server.
-const revocationQueryTimeout = 2 * timing.QueryTimeout
-
 func (s *Server) handleListRevokedAdministrators(context.Context, rpc.Peer, *wire.Empty) (*wire.RevokedAdministrators, error) {
-	names, err := cluster.ListRevokedAdministrators(s.node.Group(format.ClusterGroup))
-	return &wire.RevokedAdministrators{Names: names}, err
+	return &wire.RevokedAdministrators{Names: s.gate.ListRevokedAdministrators()}, nil
 }
 
-// isAdministratorRevoked is an access.RevocationCheck. Before a forced rejoin it also asks the other servers, because
-// this one's disk may be old or empty.
-func (s *Server) isAdministratorRevoked(ctx context.Context, name, methodName string) (bool, error) {
-	names, err := cluster.ListRevokedAdministrators(s.node.Group(format.ClusterGroup))
-	if isRevoked := slices.Contains(names, name); isRevoked || err != nil || methodName != wire.ForceRejoin.Name() {
-		return isRevoked, err
+// collectRevocations is access.Gate.CollectRevocations. A server that does not answer may be lost. The rejoin itself
+// fails unless a majority of the storage servers answer.
+func (s *Server) collectRevocations(ctx context.Context, request *wire.ForceRejoinRequest) ([]string, error) {
+	storageServers, err := s.listStorageServers(request.LostStorageServers)
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, revocationQueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
 	defer cancel()
-	var isRevoked atomic.Bool
+	members := s.node.GetMembers()
+	namesByServer := make([][]string, len(members)+len(storageServers))
 	var calls sync.WaitGroup
-	for _, member := range s.node.GetMembers() {
+	for index, member := range members {
 		calls.Go(func() {
-			// A server that does not answer may be lost.
-			if revoked, _ := wire.ListRevokedAdministrators.Call(ctx, s.pool, member.Address, &wire.Empty{}); slices.Contains(revoked.GetNames(), name) {
-				isRevoked.Store(true)
-			}
+			response, _ := wire.ListRevokedAdministrators.Call(ctx, s.pool, member.Address, &wire.Empty{})
+			namesByServer[index] = response.GetNames()
+		})
+	}
+	for index, server := range storageServers {
+		calls.Go(func() {
+			response, _ := wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, &wire.RecoveryNumber{})
+			namesByServer[len(members)+index] = response.GetRevokedAdministrators()
 		})
 	}
 	calls.Wait()
-	return isRevoked.Load(), nil
+	return slices.Concat(namesByServer...), nil
 }

@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -79,9 +79,17 @@ func TestAdministratorWhoseRevocationWasLostCannotConfirm(t *testing.T) {
 		cluster.Meta[2].Crash()
 		s.forceRejoin(cluster.Meta[1:])
 
-		err := confirmAsOperator()
-		knownbug.ExpectFailure(t, "oper10", func(t require.TestingT) { require.ErrorIs(t, err, errcode.PermissionDenied) })
-		revokeOperator()
+		require.ErrorIs(t, confirmAsOperator(), errcode.PermissionDenied)
+
+		// The access log has the revocation again.
+		time.Sleep(5 * time.Second)
+		for _, node := range cluster.Meta {
+			node.Stop()
+			require.NoError(t, node.Disk.Remove(path.Join(path.Dir(identityPath), "revocations", "administrators")))
+		}
+		for _, node := range cluster.Meta {
+			node.Start()
+		}
 		require.ErrorIs(t, confirmAsOperator(), errcode.PermissionDenied)
 	})
 }
@@ -106,7 +114,6 @@ func TestStorageServerRefusesRevokedOperatorAfterRestartInOutage(t *testing.T) {
 		server.Crash()
 		server.Start()
 		time.Sleep(5 * time.Second)
-		err = fetchStats()
-		knownbug.ExpectFailure(t, "sec3", func(t require.TestingT) { require.Error(t, err) })
+		require.ErrorIs(t, fetchStats(), errcode.PermissionDenied)
 	})
 }

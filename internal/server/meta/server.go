@@ -221,24 +221,26 @@ func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
 func (s *Server) registerServices() {
 	config := &s.config
 	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
-	s.gate.IsRevoked = s.isAdministratorRevoked
+	s.gate.CollectRevocations = s.collectRevocations
+	s.gate.LoadRevocations(config.FS, func() []string { return []string{config.Directory} })
 	wire.ListRevokedAdministrators.Handle(s.rpcServer, s.handleListRevokedAdministrators)
 	wire.RefreshMetaAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
 	cluster.Register(s.rpcServer, s.node, cluster.Config{
-		ShardCount:          config.ShardCount,
-		PlacementGroupCount: config.PlacementGroupCount,
-		Pool:                s.pool,
-		Router:              s.router,
-		Logger:              config.Logger,
-		IssueCertificate:    config.Credentials.IssueMember,
-		FindSessionRecords:  s.findSessionRecords,
-		IsAccessApplied:     s.isAccessApplied,
-		CountTrashBlocks:    s.countTrashBlocks,
-		CountSnapshotBlocks: s.countSnapshotBlocks,
-		RecordMetaName:      s.recordMetaName,
-		WallClock:           config.WallClock,
-		Options:             config.Cluster,
-		IsRelayDisabled:     config.DisableRelay,
+		ShardCount:                config.ShardCount,
+		PlacementGroupCount:       config.PlacementGroupCount,
+		Pool:                      s.pool,
+		Router:                    s.router,
+		Logger:                    config.Logger,
+		IssueCertificate:          config.Credentials.IssueMember,
+		FindSessionRecords:        s.findSessionRecords,
+		IsAccessApplied:           s.isAccessApplied,
+		CountTrashBlocks:          s.countTrashBlocks,
+		CountSnapshotBlocks:       s.countSnapshotBlocks,
+		ListRevokedAdministrators: s.gate.ListRevokedAdministrators,
+		RecordMetaName:            s.recordMetaName,
+		WallClock:                 config.WallClock,
+		Options:                   config.Cluster,
+		IsRelayDisabled:           config.DisableRelay,
 	})
 	namespace.Register(s.rpcServer, s.node, namespace.Config{
 		ShardCount:     config.ShardCount,

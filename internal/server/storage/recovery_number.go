@@ -33,7 +33,7 @@ func (s *Server) handleRaiseRecoveryNumber(ctx context.Context, _ rpc.Peer, requ
 		return nil, err
 	}
 	defer s.recoveryNumberLock.Release(1)
-	response := &wire.RecoveryNumber{}
+	response := &wire.RecoveryNumber{RevokedAdministrators: s.gate.ListRevokedAdministrators()}
 	for _, driveDirectory := range s.store.ListDirectories() {
 		number, err := s.raiseRecoveryNumber(s.config.FS.PathJoin(driveDirectory, recoveryDirectoryName), request.Number)
 		if err != nil {

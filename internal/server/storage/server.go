@@ -148,6 +148,7 @@ func Start(config Config) (*Server, error) {
 	s.closeOnce = sync.OnceValue(s.close)
 
 	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.gate.LoadRevocations(config.FS, store.ListDirectories)
 	s.tasks.Go(func() { s.gate.Run(s.ctx) })
 	wire.RefreshStorageAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
 	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)

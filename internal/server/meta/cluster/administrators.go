@@ -60,7 +60,7 @@ func (s *service) handleRevokeAdministrator(ctx context.Context, origin *rpc.Mut
 	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{RevokeAdministrator: request}); err != nil {
 		return nil, err
 	}
-	// Administrators need no lease, so a server that has not answered may go on serving this one.
+	// A server that has not answered has not stored the revocation, and may still admit requests of access.ScopeRescue.
 	unconfirmed, err := s.refreshGates(ctx)
 	if err != nil {
 		return nil, err

@@ -1,25 +1,40 @@
 package cluster
 
 import (
+	"context"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// ListRevokedAdministrators needs no quorum. It includes the revocations that are only in the replica's log, as recent
-// ones are after a restart.
-func ListRevokedAdministrators(group *consensus.Group) (names []string, err error) {
-	// The log is read first, because a command may apply meanwhile.
-	for _, encoded := range group.ListUnappliedCommands() {
-		if command := decodeLoggedCommand(encoded); command.GetMember().GetRevokeAdministrator() != nil {
-			names = append(names, command.Member.RevokeAdministrator.Name)
+// recommitRevocations adds the revocations to the access log that a recovery has lost, and that this server's gate has collected.
+func (s *service) recommitRevocations(ctx context.Context) {
+	if s.config.ListRevokedAdministrators == nil {
+		return
+	}
+	for range periodic.ImmediateTicks(ctx, s.config.TickInterval) {
+		names := s.config.ListRevokedAdministrators()
+		if len(names) == 0 {
+			return
+		}
+		var committed []string
+		err := s.group.ReadLocal(func(reader kv.Reader) error {
+			committed = readRevokedAdministrators(reader)
+			return nil
+		})
+		for _, name := range names {
+			if err == nil && !slices.Contains(committed, name) && validateName("administrator name", name) == nil {
+				err = s.proposeMemberCommand(ctx, nil, rpc.Peer{}, &wire.MemberCommand{RevokeAdministrator: &wire.RevokeAdministratorRequest{Name: name}})
+			}
+		}
+		if err == nil {
+			return
 		}
 	}
-	err = group.ReadLocal(func(reader kv.Reader) error {
-		names = append(names, readRevokedAdministrators(reader)...)
-		return nil
-	})
-	return names, err
 }
 
 func readRevokedAdministrators(reader kv.Reader) (names []string) {

@@ -94,6 +94,8 @@ type Config struct {
 	CountTrashBlocks func(ctx context.Context) uint64
 	// RecordMetaName, unless it is nil, makes a majority of the storage servers record an added metadata server.
 	RecordMetaName func(ctx context.Context, name string) error
+	// ListRevokedAdministrators, unless it is nil, returns the certificate names that this server's gate refuses.
+	ListRevokedAdministrators func() []string
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options
@@ -194,6 +196,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, (&scheduler{service: s}).listJobs) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listDueDrops) })
 	s.group.RunAsLeader(func(ctx context.Context) { s.runSnapshotJobs(ctx, s.listRemovalJobs) })
+	s.group.RunAsLeader(s.recommitRevocations)
 	s.group.RunAsLeader(s.maintainTopology)
 	s.group.RunAsLeader(s.raiseMetaFeatureLevel)
 }
