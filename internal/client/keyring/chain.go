@@ -61,6 +61,11 @@ func verifyChain(name string, volume *wire.Volume, root VerifyingKey) ([]*wire.K
 	for index, signed := range volume.Keyring {
 		epoch := uint32(index) + 1
 		record, err := chain.DecodeRecord(signed)
+		if err == nil && epoch == 1 && len(record.Delegations) > 0 {
+			if creator, _ := chain.DecodeApproval(record.Delegations[0]); creator != nil && !bytes.Equal(creator.Signer, root[:]) {
+				return nil, nil, &otherRootError{actual: VerifyingKey(creator.Signer), expected: root}
+			}
+		}
 		if err == nil {
 			err = signers.delegate(record.Delegations, volume.Id, epoch-1)
 		}
@@ -87,4 +92,17 @@ func verifyChain(name string, volume *wire.Volume, root VerifyingKey) ([]*wire.K
 		records, previousHash = append(records, record), chain.Hash(signed)
 	}
 	return records, signers, signers.delegate(volume.Delegations, volume.Id, volume.KeyEpoch)
+}
+
+// otherRootError refuses a keyring that descends from another root key. Its code is Corrupt, because a client cannot tell
+// the volume of another cluster from a server's forgery.
+type otherRootError struct{ actual, expected VerifyingKey }
+
+func (e *otherRootError) Error() string {
+	return fmt.Sprintf("it was created under root key %v, not the configured root key %v; if it was restored from another cluster, "+
+		"run 'blindfs recover' with that cluster's recovery identity", e.actual, e.expected)
+}
+
+func (*otherRootError) Unwrap() error {
+	return errcode.New(errcode.Corrupt, "the keyring does not descend from the configured root key")
 }
