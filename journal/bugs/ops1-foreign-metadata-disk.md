@@ -27,7 +27,9 @@ restore is refused until it restarts. An emptied server binds only once a majori
 
 **Limits.** A server of an older release checks nothing. A foreign directory is byte for byte unchanged only if it has an identity file and
 its peers answer at the start; otherwise its database and log are opened, and no entry is added. A server that is configured as a cluster of one stops
-once two of the others have called it. Until then it can answer a new client, because `client.toml` has no cluster ID.
+once two of the others have called it. A client that finds at most half of its configured servers in the cluster asks the others, and refuses to connect if one has another ID
+(`TestDialRefusesServerConfiguredAsClusterOfOne`). If none answers within 2 s, that server cannot be told from a cluster that was rebuilt on it. A cluster ID in `client.toml` was rejected:
+every device's configuration would stop working after a rebuild from backups.
 
 **Tests.** `TestNoSingleServerDamagesTheOthers` (`-identity-seeds`), `TestNewClusterDoesNotAdoptOldDisk`, `TestDisksOfOlderReleaseGetTheirClusterID`,
 `TestServerRefusesCallerOfOtherCluster`, `TestPeerOfOlderReleaseIsRefusedAtFeatureLevel2`, and a step of `deploy/check_upgrade.sh`. The script of lead1 fails when it kills the

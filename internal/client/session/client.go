@@ -105,6 +105,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if level := cluster.GetPlacement().GetFeatureLevel(); err == nil && level < format.MinFeatureLevel {
 		err = errcode.New(errcode.UnsupportedVersion, "the cluster is at feature level %d, but this client needs level %d; upgrade every server first", level, format.MinFeatureLevel)
 	}
+	if err == nil {
+		err = c.checkSingleCluster(ctx, cluster)
+	}
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
