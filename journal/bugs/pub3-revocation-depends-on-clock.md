@@ -13,7 +13,8 @@ after a server has accepted its own.
 
 A new signed record was rejected: released servers refuse unknown fields, so nothing could be revoked during an upgrade.
 
-**What remains.** Certificates of earlier releases name no revocation, and are compared by time as before. One issued under a clock that was ahead escapes until real time has caught up, 24 h at most.
+**Certificates of the first two releases** name no revocation, and are compared by time. So a revocation is now dated 100 years ahead, which covers them all.
+Those releases no longer run beside this one. `TestRevocationCoversEarlierReleasesCertificateFromTheFuture` failed before.
 
 **Cost.** `revoke-server` asks the metadata servers once more, which takes 5 s if one hangs.
 

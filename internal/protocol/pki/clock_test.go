@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/x509"
 	"crypto/ed25519"
 	"testing"
 	"testing/synctest"
@@ -112,4 +113,17 @@ func TestMemberCertificateIgnoresIssuerClock(t *testing.T) {
 	require.NoError(t, err)
 	runAtOffset(t, 0, func(*testing.T) { _, err = NewMemberCredentials(issuer.authority.Raw, chain, key) })
 	require.NoError(t, err)
+}
+
+func TestRevocationCoversEarlierReleasesCertificateFromTheFuture(t *testing.T) {
+	var authority *Authority
+	var certificate *x509.Certificate
+	runAtOffset(t, 0, func(t *testing.T) { authority = createAuthority(t) })
+	runAtOffset(t, 2*time.Hour, func(t *testing.T) {
+		pair, err := createKeyPair(newNodeTemplate(rpc.Peer{Role: rpc.RoleMeta, Name: "m1"}), nodeLifetime, &authority.keyPair)
+		require.NoError(t, err)
+		certificate = pair.certificate
+	})
+	runAtOffset(t, 0, func(*testing.T) { authority.Revoke("m1") })
+	require.Error(t, authority.revocations.checkCertificate(certificate))
 }

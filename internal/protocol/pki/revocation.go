@@ -34,11 +34,15 @@ func (a *Authority) WithRevocations(revocations []*wire.Revocation) (*Authority,
 	return &Authority{a.keyPair, union}, err
 }
 
-// Revoke voids every certificate that the named server has been issued. Earlier releases compare a certificate's
-// time in seconds, so Revoke returns only at the next second. It must not run beside another method.
+// revocationLeadSeconds dates a revocation after every certificate that getIssueOrder compares by its time of issue, even
+// one that was issued under a clock that was ahead.
+const revocationLeadSeconds = 100 * 365 * 24 * 60 * 60
+
+// Revoke voids every certificate that the named server has been issued. It returns only at the next second, so that the
+// revocation of another copy of the authority follows this one. It must not run beside another method.
 func (a *Authority) Revoke(serverName string) *wire.Revocation {
 	now := time.Now().Unix()
-	revocation := &wire.Revocation{ServerName: serverName, IssuedBeforeUnixSeconds: max(now, a.revocations[serverName].GetIssuedBeforeUnixSeconds()) + 1}
+	revocation := &wire.Revocation{ServerName: serverName, IssuedBeforeUnixSeconds: max(now+revocationLeadSeconds, a.revocations[serverName].GetIssuedBeforeUnixSeconds()) + 1}
 	revocation.Signature = ed25519.Sign(a.key, encodeSignedText(revocation))
 	a.revocations, _ = a.revocations.merge(a.certificate, []*wire.Revocation{revocation}) // It is the newest, and signed.
 	time.Sleep(time.Until(time.Unix(now+1, 0)))
