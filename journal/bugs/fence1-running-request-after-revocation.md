@@ -36,7 +36,8 @@ The search for twins found that `StepSnapshot` accepted a removed metadata serve
 **Cost.** `revoke-admin` takes two more commits in a row, and exits with 6 while a shard has no quorum or is very slow; the certificate is revoked all the same.
 With syncs of 0.7 s it succeeded after 1.6 and 4.3 s, and with syncs of 1.5 s it exited with 6. Any change of access makes the waiting lock requests take another round trip.
 
-**What remains.** The barrier needs feature level 2. The check and the proposal are not atomic, so by reasoning, a goroutine that is descheduled between them for the whole revocation still proposes.
+**The check and the proposal** were not atomic. `Group.ProposeIf` now runs the check under the lock that orders proposals: the revocation count for commits and locks,
+and for all others the context, which a revocation cancels before it returns. `TestCancelledProposalDoesNotFollowLaterCommand` failed before. No test stalls a commit there.
 
 **Tests.** `TestLockBehindReservationDoesNotFollowRevocation`, `TestProposedWriteDoesNotFollowRevocation`, `TestAdministratorRevocationNamesStalledShards` and `TestServerOutsideTopologyCannotStepSnapshot`
 failed before. On real processes, no lock was granted late in 4 runs.

@@ -17,6 +17,7 @@ func (s *Server) CloseConnections(match func(Peer) bool) {
 	for key := range s.conns.Range {
 		if c := key.(*serverConn); match(c.peer) {
 			c.conn.Close()
+			c.cancel()
 		}
 	}
 	for key := range s.deliveredCalls.Range {

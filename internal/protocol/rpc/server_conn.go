@@ -26,6 +26,7 @@ type serverConn struct {
 	peer     Peer
 	observer Observer
 	ctx      context.Context
+	cancel   context.CancelFunc
 	sender   sender
 	usage    usage
 	account  *account
@@ -50,7 +51,7 @@ func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
 	ctx, cancel := context.WithCancel(server.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	c := &serverConn{server: server, conn: conn, peer: peer, account: account, observer: observer, ctx: ctx, unansweredTime: time.Now()}
+	c := &serverConn{server: server, conn: conn, peer: peer, account: account, observer: observer, ctx: ctx, cancel: cancel, unansweredTime: time.Now()}
 	server.conns.Store(c, nil)
 	defer server.conns.Delete(c)
 	c.sender.initialize(&account.queuedBytes)

@@ -47,7 +47,7 @@ type Source func(context.Context, *wire.ReadAccessRequest) (*wire.ReadAccessResp
 // Gate is the rpc.Authorizer of one server. It is safe for concurrent use.
 type Gate struct {
 	// CollectRevocations, if set before the server serves, returns the administrators that other servers know to be
-	// revoked. The gate asks before a forced rejoin, unless it has a lease.
+	// revoked. The gate asks before a forced rejoin.
 	CollectRevocations func(context.Context, *wire.ForceRejoinRequest) ([]string, error)
 
 	server    *rpc.Server
@@ -128,7 +128,7 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 	if !isDecided {
 		return g.deferDecision(caller, requirement), nil
 	}
-	if rejoin, ok := request.(*wire.ForceRejoinRequest); ok && err == nil && g.CollectRevocations != nil && g.hasLeaseEnded() {
+	if rejoin, ok := request.(*wire.ForceRejoinRequest); ok && err == nil && g.CollectRevocations != nil {
 		return g.deferRejoinCheck(caller.Name, rejoin), nil
 	}
 	return nil, err

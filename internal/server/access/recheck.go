@@ -4,6 +4,7 @@ package access
 // stops it only if its commit has ciphertext of the old epoch, which a combiner's commit has not.
 
 import (
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -12,7 +13,23 @@ import (
 func (g *Gate) GetVersion() uint64 { return g.version.Load() }
 
 // GetRevocationCount returns how many revocations of administrators the gate has applied. They start no key epoch.
-func (g *Gate) GetRevocationCount() uint64 { return g.revocationCount.Load() }
+// If caller was revoked since the gate admitted its request, the result fails CheckRevocationCount.
+func (g *Gate) GetRevocationCount(caller rpc.Peer) uint64 {
+	count := g.revocationCount.Load()
+	if count > 0 && !caller.IsMember && containsKey(&g.revokedAdministrators, caller.Name) {
+		return count - 1
+	}
+	return count
+}
+
+// CheckRevocationCount fails if an administrator was revoked since GetRevocationCount returned count. The client then
+// sends its request again, through the gate.
+func (g *Gate) CheckRevocationCount(count uint64) error {
+	if g.revocationCount.Load() != count {
+		return errcode.New(errcode.Unavailable, "an administrator was revoked while the request waited")
+	}
+	return nil
+}
 
 // HasAccessChanged reports whether caller may have lost its role in volume since the gate admitted its value sealed.
 // It does not block. It includes each change up to the newest key epoch of any request that the gate has admitted.

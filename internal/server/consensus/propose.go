@@ -68,12 +68,18 @@ func (g *Group) ProposeMutation(ctx context.Context, origin *rpc.Mutation, comma
 	if err := g.AwaitLeader(ctx); err != nil {
 		return nil, err
 	}
-	return awaitResult(ctx, origin, func(done callback) { g.ProposeAsync(command, done) })
+	return awaitResult(ctx, origin, func(done callback) { g.ProposeIf(command, ctx.Err, done) })
 }
 
 // ProposeAsync is Propose with a callback. Commands apply in the order of the calls. done is called
 // exactly once with no lock held, possibly before ProposeAsync returns, and must not block.
 func (g *Group) ProposeAsync(command []byte, done func(result any, err error)) {
+	g.ProposeIf(command, func() error { return nil }, done)
+}
+
+// ProposeIf is ProposeAsync, but fails with the error of check, which must not block. No command is proposed between the
+// two, so command cannot follow one that was proposed after check began to fail.
+func (g *Group) ProposeIf(command []byte, check func() error, done func(result any, err error)) {
 	if len(command) > MaxCommandBytes {
 		done(nil, errcode.New(errcode.TooLarge, "the command has %d bytes, the limit is %d", len(command), MaxCommandBytes))
 		return
@@ -82,7 +88,10 @@ func (g *Group) ProposeAsync(command []byte, done func(result any, err error)) {
 		done(nil, g.node.newStoppedError())
 		return
 	}
-	err := g.enqueueCommand(command, done)
+	err := check()
+	if err == nil {
+		err = g.enqueueCommand(command, done)
+	}
 	g.unlock()
 	if err != nil {
 		done(nil, err)

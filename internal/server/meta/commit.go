@@ -17,8 +17,8 @@ import (
 
 // handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
 // applies the entry. Only a commit that carries its blocks or reaches a follower has a goroutine of its own.
-func (s *Server) handleCommit(_ rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	revocationCount := s.gate.GetRevocationCount()
+func (s *Server) handleCommit(caller rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	revocationCount := s.gate.GetRevocationCount(caller)
 	key, err := content.ValidateCommit(request)
 	if err == nil {
 		err = relay.ValidateBlocks(request)
@@ -132,14 +132,11 @@ func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest
 	request.RecordWriter = s.features.HasLevel(format.FeatureLevel3)
 	accessVersion := s.gate.GetVersion()
 	command, err := s.encodeCommit(target, request, answer.shares)
-	if err == nil && s.gate.GetRevocationCount() != revocationCount {
-		err = errcode.New(errcode.Unavailable, "an administrator was revoked while the commit of file %x waited", request.File)
-	}
 	if err != nil {
 		finish(nil, err)
 		return
 	}
-	target.group.ProposeAsync(command, func(result any, err error) {
+	target.group.ProposeIf(command, func() error { return s.gate.CheckRevocationCount(revocationCount) }, func(result any, err error) {
 		if refusal, needsShare := result.(*content.ShareError); needsShare {
 			s.retryWithShare(target, request, revocationCount, refusal.Request, answer, finish)
 			return

@@ -17,8 +17,9 @@ import (
 // maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
 const maxLockWait = 2 * time.Second
 
-func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
-	accessVersion := s.gate.GetVersion()
+func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
+	accessVersion, revocationCount := s.gate.GetVersion(), s.gate.GetRevocationCount(caller)
+	checkRevocations := func() error { return s.gate.CheckRevocationCount(revocationCount) }
 	key, err := lock.Validate(request)
 	if err != nil {
 		reply(nil, err)
@@ -55,11 +56,11 @@ func (s *Server) handleUpdateLocks(_ rpc.Peer, request *wire.UpdateLocksRequest,
 				reply(nil, errcode.New(errcode.Unavailable, "access rights changed while the lock request for file %x waited", request.File))
 				return
 			}
-			target.group.ProposeAsync(command, finish)
+			target.group.ProposeIf(command, checkRevocations, finish)
 		})
 		return
 	}
-	target.group.ProposeAsync(command, finish)
+	target.group.ProposeIf(command, checkRevocations, finish)
 }
 
 // assumedRoundTripMicroseconds stands for the round trip of a direct commit's client, which the request does not state.
