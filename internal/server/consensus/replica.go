@@ -47,10 +47,13 @@ func newLearnerID() uint64 { return rand.Uint64()>>2 | minLearnerID }
 // HasReplica reports whether this server can answer reads of the group.
 func (g *Group) HasReplica() bool { return g.isReadable.Load() }
 
+// HasLeaderContact reports whether this server has a replica that is in contact with its leader.
+func (g *Group) HasLeaderContact() bool { return g.HasReplica() && g.hadLeaderContact.Load() }
+
 // HasPermanentReplica is HasReplica, except while the group moves away from this server or the replica has no contact
 // with its leader. Such a replica can stay stale for any time, so the caller should ask another server.
 func (g *Group) HasPermanentReplica() bool {
-	return g.HasReplica() && g.hadLeaderContact.Load() && slices.Contains(getAssignment(g.node.GetTopology(), g.index).GetServers(), g.node.self.name)
+	return g.HasLeaderContact() && slices.Contains(getAssignment(g.node.GetTopology(), g.index).GetServers(), g.node.self.name)
 }
 
 // isAssigned reports whether the newest known topology gives this server a replica.

@@ -58,5 +58,5 @@ func mayHaveSilentSession(clusterGroup *consensus.Group) bool {
 		hasSilentSession = cluster.HasSilentSession(r)
 		return nil
 	})
-	return hasSilentSession || !clusterGroup.HasPermanentReplica()
+	return hasSilentSession || !clusterGroup.HasLeaderContact()
 }
