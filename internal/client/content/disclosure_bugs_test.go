@@ -81,7 +81,7 @@ func TestRepeatedAppendDoesNotRevealTheRecordSize(t *testing.T) {
 		server.mutex.Lock()
 		defer server.mutex.Unlock()
 		// An append that commits shows whether it adds a block, which is one bit.
-		knownbug.ExpectFailure(t, "known13", func(t require.TestingT) {
+		knownbug.ExpectFailure(t, "known2", func(t require.TestingT) {
 			isFound := minSize <= recordSize && recordSize <= maxSize && maxSize-minSize+1 < format.BlockSize/4
 			require.False(t, isFound, "the server knows that the size is in [%d, %d]", minSize, maxSize)
 		})

@@ -13,7 +13,7 @@ import (
 func TestLossOfOwnCommitIsAForeignChange(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		ctx, id := s.Context(), s.createInOtherShard(simcluster.VolumeName, "file", nil)
-		batch := content.Batch{content.NewWrite([]byte("data"), 0)}
+		batch := content.Batch{content.NewTruncate(0), content.NewWrite([]byte("data"), 0)} // It needs no block that the lost commit supersedes.
 		require.NoError(s, s.volume.Commit(ctx, id, batch))
 		s.isolateReplica()
 		require.NoError(s, s.volume.Commit(ctx, id, batch))

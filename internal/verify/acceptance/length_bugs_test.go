@@ -31,7 +31,7 @@ func TestWriteAfterTruncateHidesAlignedLength(t *testing.T) {
 	}
 	unaligned, aligned := traceWrite(2*format.BlockSize+1), traceWrite(2*format.BlockSize)
 	require.Equal(t, unaligned, traceWrite(3*format.BlockSize-1))
-	knownbug.ExpectFailure(t, "known14", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "known2", func(t require.TestingT) {
 		require.True(t, slices.Equal(unaligned, aligned), "the requests differ for lengths with the same block count")
 	})
 }
@@ -73,7 +73,7 @@ func TestSequentialReadsHideLengthWithinEdgeBlock(t *testing.T) {
 			first := traceSequentialRead(t, test.firstLength, test.bufferSize)
 			require.Equal(t, first, traceSequentialRead(t, test.firstLength, test.bufferSize))
 			second := traceSequentialRead(t, test.secondLength, test.bufferSize)
-			knownbug.ExpectFailure(t, "known15", func(t require.TestingT) {
+			knownbug.ExpectFailure(t, "known2", func(t require.TestingT) {
 				require.True(t, first == second, "the requests differ for lengths %d and %d", test.firstLength, test.secondLength)
 			})
 		})

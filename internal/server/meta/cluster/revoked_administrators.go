@@ -16,10 +16,11 @@ func (s *service) recommitRevocations(ctx context.Context) {
 	if s.config.ListRevokedAdministrators == nil {
 		return
 	}
+	committedCount := 0
 	for range periodic.ImmediateTicks(ctx, s.config.TickInterval) {
 		names := s.config.ListRevokedAdministrators()
-		if len(names) == 0 {
-			return
+		if len(names) == committedCount {
+			continue
 		}
 		var committed []string
 		err := s.group.ReadLocal(func(reader kv.Reader) error {
@@ -32,7 +33,7 @@ func (s *service) recommitRevocations(ctx context.Context) {
 			}
 		}
 		if err == nil {
-			return
+			committedCount = len(names)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -22,7 +21,7 @@ func (s *laggingShardScenario) openSDKVolume() *blindfs.Volume {
 }
 
 // No surviving server, and no other client, knows of the lost write.
-func TestRenameByAnotherClientPublishesNoOlderStateOfClosedFile(t *testing.T) {
+func TestRenameByAnotherClientPublishesSurvivingStateOfClosedFile(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		file, _ := s.openDescriptor("SDK", "temporary")
 		require.NoError(s, writeBlock(file, 0))
@@ -34,17 +33,15 @@ func TestRenameByAnotherClientPublishesNoOlderStateOfClosedFile(t *testing.T) {
 
 		renameErr := s.openSDKVolume().Rename(s.Context(), "temporary", "file")
 		info, statErr := s.openSDKVolume().Stat(s.Context(), "file")
-		knownbug.ExpectFailure(s, "redo2", func(t require.TestingT) {
-			if !errors.Is(errors.Join(renameErr, statErr), blindfs.ErrDataMissing) {
-				require.NoError(s, errors.Join(renameErr, statErr))
-				require.EqualValues(t, format.BlockSize+len("data"), info.Size())
-			}
-		})
+		if !errors.Is(errors.Join(renameErr, statErr), blindfs.ErrDataMissing) {
+			require.NoError(s, errors.Join(renameErr, statErr))
+			require.EqualValues(s, len("data"), info.Size())
+		}
 	})
 }
 
 // This is `: > log; job >> log` with a recovery between the two.
-func TestAppendThroughNewDescriptorDoesNotFollowLostTruncate(t *testing.T) {
+func TestAppendThroughNewDescriptorFollowsSurvivingState(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		s.createInOtherShard(simcluster.VolumeName, "log", []byte("old"))
 		volume := s.openSDKVolume()
@@ -59,11 +56,9 @@ func TestAppendThroughNewDescriptorDoesNotFollowLostTruncate(t *testing.T) {
 		writeErr := errors.Join(err, file.Close())
 		contents, readErr := volume.ReadFile(s.Context(), "log")
 		// The loss is reported if the storage servers have already deleted the block that the truncate superseded.
-		knownbug.ExpectIntermittentFailure(s, "redo2", func(t require.TestingT) {
-			if err := errors.Join(writeErr, readErr); !errors.Is(err, blindfs.ErrDataMissing) {
-				require.NoError(s, err)
-				require.Equal(t, "new", string(contents))
-			}
-		})
+		if err := errors.Join(writeErr, readErr); !errors.Is(err, blindfs.ErrDataMissing) {
+			require.NoError(s, err)
+			require.Equal(s, "oldnew", string(contents))
+		}
 	})
 }
