@@ -22,14 +22,3 @@ func (c *Client) VisitVolumes(ctx context.Context, visit func(*wire.Volume) erro
 		}
 	}
 }
-
-// ListDeletedVolumes returns the volumes that are deleted and not yet purged.
-func (c *Client) ListDeletedVolumes(ctx context.Context) (volumes []*wire.Volume, err error) {
-	for request := (&wire.ListVolumesRequest{Deleted: true}); ; request.After = volumes[len(volumes)-1].Name {
-		page, err := session.CallCluster(ctx, c.Client, wire.ListVolumes, request)
-		if err != nil || len(page.Volumes) == 0 {
-			return volumes, err
-		}
-		volumes = append(volumes, page.Volumes...)
-	}
-}

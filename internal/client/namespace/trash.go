@@ -117,7 +117,7 @@ func (t *Tree) RestoreTrashRecord(ctx context.Context, record *TrashRecord, pare
 // PurgeTrashRecords erases records. It ignores those that do not exist.
 func (t *Tree) PurgeTrashRecords(ctx context.Context, ids []uint64) error {
 	for batch := range slices.Chunk(ids, wire.MaxPurgedRecords) {
-		if _, err := callTrashMethod(ctx, t, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: uint64(t.volume.ID), Ids: batch}); err != nil {
+		if _, err := callTrashMethod(ctx, t, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: uint64(t.volume.ID), Ids: batch, DeviceProof: t.signDeviceProof()}); err != nil {
 			return err
 		}
 	}
@@ -128,7 +128,7 @@ func (t *Tree) PurgeTrashRecords(ctx context.Context, ids []uint64) error {
 func (t *Tree) EmptyTrash(ctx context.Context) error {
 	summary, err := t.GetTrashSummary(ctx)
 	for response := (&wire.PurgeTrashResponse{More: true}); err == nil && response.More; {
-		response, err = callTrashMethod(ctx, t, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: uint64(t.volume.ID), ThroughId: summary.LastId})
+		response, err = callTrashMethod(ctx, t, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: uint64(t.volume.ID), ThroughId: summary.LastId, DeviceProof: t.signDeviceProof()})
 	}
 	return err
 }
@@ -144,7 +144,9 @@ func (t *Tree) SetTrashPolicy(ctx context.Context, policy *wire.TrashPolicy) err
 	summary, err := t.GetTrashSummary(ctx)
 	if err == nil {
 		policy.Version = summary.Policy.GetVersion() + 1
-		_, err = callTrashMethod(ctx, t, wire.SetTrashPolicy, &wire.SetTrashPolicyRequest{Volume: uint64(t.volume.ID), Policy: policy})
+		_, err = callTrashMethod(ctx, t, wire.SetTrashPolicy, &wire.SetTrashPolicyRequest{Volume: uint64(t.volume.ID), Policy: policy, DeviceProof: t.signDeviceProof()})
 	}
 	return err
 }
+
+func (t *Tree) signDeviceProof() []byte { return t.volume.Client.SignDeviceProof(uint64(t.volume.ID)) }

@@ -2342,9 +2342,11 @@ func (x *TrashSummary) GetFirstServiceTimeNs() int64 {
 
 // SetTrashPolicyRequest fails with Conflict unless policy is the stored one, or has its version plus 1.
 type SetTrashPolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Policy        *TrashPolicy           `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Policy *TrashPolicy           `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	// See chain.SignDeviceProof.
+	DeviceProof   []byte `protobuf:"bytes,3,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2389,6 +2391,13 @@ func (x *SetTrashPolicyRequest) GetVolume() uint64 {
 func (x *SetTrashPolicyRequest) GetPolicy() *TrashPolicy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *SetTrashPolicyRequest) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
 	}
 	return nil
 }
@@ -3329,10 +3338,11 @@ const file_namespace_proto_rawDesc = "" +
 	"blockCount\x12\x17\n" +
 	"\alast_id\x18\x04 \x01(\x04R\x06lastId\x12\x19\n" +
 	"\bfirst_id\x18\x05 \x01(\x04R\afirstId\x121\n" +
-	"\x15first_service_time_ns\x18\x06 \x01(\x03R\x12firstServiceTimeNs\"]\n" +
+	"\x15first_service_time_ns\x18\x06 \x01(\x03R\x12firstServiceTimeNs\"\x80\x01\n" +
 	"\x15SetTrashPolicyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12,\n" +
-	"\x06policy\x18\x02 \x01(\v2\x14.blindfs.TrashPolicyR\x06policyB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x06policy\x18\x02 \x01(\v2\x14.blindfs.TrashPolicyR\x06policy\x12!\n" +
+	"\fdevice_proof\x18\x03 \x01(\fR\vdeviceProofB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

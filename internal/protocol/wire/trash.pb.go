@@ -160,7 +160,9 @@ type PurgeTrashRequest struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	Ids    []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// If not 0, it selects the oldest records up to this ID instead.
-	ThroughId     uint64 `protobuf:"varint,3,opt,name=through_id,json=throughId,proto3" json:"through_id,omitempty"`
+	ThroughId uint64 `protobuf:"varint,3,opt,name=through_id,json=throughId,proto3" json:"through_id,omitempty"`
+	// See chain.SignDeviceProof.
+	DeviceProof   []byte `protobuf:"bytes,4,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *PurgeTrashRequest) GetThroughId() uint64 {
 		return x.ThroughId
 	}
 	return 0
+}
+
+func (x *PurgeTrashRequest) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
 }
 
 type PurgeTrashResponse struct {
@@ -381,12 +390,13 @@ const file_trash_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x14.blindfs.TrashRecordR\arecords\x12(\n" +
 	"\x05views\x18\x02 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12\"\n" +
 	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\x12/\n" +
-	"\asummary\x18\x04 \x01(\v2\x15.blindfs.TrashSummaryR\asummary\"\\\n" +
+	"\asummary\x18\x04 \x01(\v2\x15.blindfs.TrashSummaryR\asummary\"\x7f\n" +
 	"\x11PurgeTrashRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1d\n" +
 	"\n" +
-	"through_id\x18\x03 \x01(\x04R\tthroughId\"(\n" +
+	"through_id\x18\x03 \x01(\x04R\tthroughId\x12!\n" +
+	"\fdevice_proof\x18\x04 \x01(\fR\vdeviceProof\"(\n" +
 	"\x12PurgeTrashResponse\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\"J\n" +
 	"\x11EvictTrashRequest\x12\x14\n" +

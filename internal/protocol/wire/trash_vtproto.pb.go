@@ -175,6 +175,13 @@ func (m *PurgeTrashRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeviceProof) > 0 {
+		i -= len(m.DeviceProof)
+		copy(dAtA[i:], m.DeviceProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeviceProof)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ThroughId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughId))
 		i--
@@ -404,6 +411,10 @@ func (m *PurgeTrashRequest) SizeVT() (n int) {
 	}
 	if m.ThroughId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThroughId))
+	}
+	l = len(m.DeviceProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -862,6 +873,37 @@ func (m *PurgeTrashRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeviceProof = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

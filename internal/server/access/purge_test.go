@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -20,6 +21,16 @@ func TestOnlyVolumeAdministratorMakesDeletionFinal(t *testing.T) {
 		writer, writerConfig := cluster.AddMember(administrator, simcluster.VolumeName, "writer", wire.Role_WRITER)
 		operator := cluster.Dial("operator", func(config *client.Config) { config.Identity = nil })
 		certifiedWriter := cluster.Dial("certified", func(config *client.Config) { config.Identity = writerConfig.Identity })
+
+		record, err := operator.FetchVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		for _, caller := range []*client.Client{operator, certifiedWriter} {
+			proof := caller.SignDeviceProof(record.Id)
+			_, err = session.CallCluster(ctx, caller.Client, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: record.Id, DeviceProof: proof})
+			require.ErrorIs(t, err, errcode.PermissionDenied)
+			_, err = session.CallCluster(ctx, caller.Client, wire.SetTrashPolicy, &wire.SetTrashPolicyRequest{Volume: record.Id, DeviceProof: proof})
+			require.ErrorIs(t, err, errcode.PermissionDenied)
+		}
 
 		require.NoError(t, operator.DeleteVolume(ctx, simcluster.VolumeName))
 		for _, caller := range []*client.Client{operator, writer, certifiedWriter} {

@@ -112,6 +112,7 @@ func (s *service) recordAudit(ctx context.Context, entry *wire.AuditEntry) error
 }
 
 func (s *service) purgeTrash(ctx context.Context, peer rpc.Peer, request *wire.PurgeTrashRequest) (*wire.PurgeTrashResponse, error) {
+	request.DeviceProof = nil // A reader of the log could use it again.
 	if len(request.Ids) > wire.MaxPurgedRecords {
 		return nil, errcode.New(errcode.TooLarge, "purge has %d IDs, expected at most %d", len(request.Ids), wire.MaxPurgedRecords)
 	}
@@ -184,6 +185,7 @@ func (s *service) eraseRecords(ctx context.Context, volume uint64, ids []uint64)
 }
 
 func (s *service) setTrashPolicy(ctx context.Context, peer rpc.Peer, request *wire.SetTrashPolicyRequest) (*wire.Empty, error) {
+	request.DeviceProof = nil // A reader of the log could use it again.
 	policy := request.Policy
 	if err := validateTrashPolicy(policy); err != nil {
 		return nil, err
