@@ -9,7 +9,7 @@ Naming the device without a signature was rejected, because an operator can list
 | ID | Verdict | Evidence (details in `bugs/`) |
 | --- | --- | --- |
 | known13-edge | Fixed | `TestAppendWithoutEdgeBlockDoesNotRevealAlignment` |
-| trace9 | Fixed for the session's lease | `TestNewlyOpenedFileSurvivesRemovalDuringPartition` |
+| trace9 | Fixed for a session's lease; open for a client that has no session yet | `TestNewlyOpenedFileSurvivesRemovalDuringPartition` |
 | admin3 | Fixed | `TestResumedRestoreReplacesLostBlocks` |
 | oper10, sec3 | Fixed | `TestAdministratorWhoseRevocationWasLostCannotConfirm`, `TestStorageServerRefusesRevokedOperatorAfterRestartInOutage` |
 | lead7 | Fixed; no fix for rescue commands | `TestCutOffServerRefusesRevokedAdministrator` |

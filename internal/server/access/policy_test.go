@@ -19,6 +19,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -43,6 +45,7 @@ const (
 
 // caller is a client that sends raw requests.
 type caller struct {
+	identity *keyring.Identity
 	*testing.T
 	mutationCount uint64
 	cluster       *simcluster.Cluster
@@ -52,7 +55,7 @@ type caller struct {
 }
 
 func newCaller(t *testing.T, cluster *simcluster.Cluster, config client.Config) *caller {
-	c := &caller{T: t, cluster: cluster, pool: rpc.NewPool(config.Network)}
+	c := &caller{identity: config.Identity, T: t, cluster: cluster, pool: rpc.NewPool(config.Network)}
 	t.Cleanup(c.pool.Close)
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)
 	_, err := c.meta.GetCluster(t.Context())
@@ -130,8 +133,12 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.StageGrants, volumeAdministrator, &wire.StageGrantsRequest{Volume: volume}),
 		newProbe(wire.CreateSnapshot, volumeAdministrator, &wire.CreateSnapshotRequest{Volume: volume}),
 		newProbe(wire.DeleteSnapshot, volumeAdministrator, &wire.SnapshotReference{Volume: volume}),
-		newProbe(wire.PurgeTrash, volumeAdministrator, &wire.PurgeTrashRequest{Volume: volume}),
-		newProbe(wire.SetTrashPolicy, volumeAdministrator, &wire.SetTrashPolicyRequest{Volume: volume}),
+		newDeviceProbe(wire.PurgeTrash, volume, func(proof []byte) *wire.PurgeTrashRequest {
+			return &wire.PurgeTrashRequest{Volume: volume, DeviceProof: proof}
+		}),
+		newDeviceProbe(wire.SetTrashPolicy, volume, func(proof []byte) *wire.SetTrashPolicyRequest {
+			return &wire.SetTrashPolicyRequest{Volume: volume, DeviceProof: proof}
+		}),
 		newProbe(wire.SetSnapshotSchedule, volumeAdministrator, &wire.SnapshotSchedule{Volume: volume}),
 		newProbe(wire.PlaceHold, volumeAdministrator, &wire.PlaceHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
 		newProbe(wire.ReleaseHold, volumeAdministrator, &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
@@ -311,4 +318,13 @@ func TestCommitCannotFinishOperationsThatWereNotGranted(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, aborted.Applied)
 	})
+}
+
+// newDeviceProbe is newProbe for a request that carries the proof of a volume administrator's device.
+func newDeviceProbe[Request, Response any](method *rpc.Method[Request, Response], volume uint64, build func(proof []byte) *Request) probe {
+	p := newProbe(method, volumeAdministrator, build(nil))
+	p.send = func(c *caller, session uint64) error {
+		return newProbe(method, volumeAdministrator, build(chain.SignDeviceProof(volume, c.identity.SigningKey()))).send(c, session)
+	}
+	return p
 }
