@@ -99,8 +99,8 @@ func verifyChain(name string, volume *wire.Volume, root VerifyingKey) ([]*wire.K
 type otherRootError struct{ actual, expected VerifyingKey }
 
 func (e *otherRootError) Error() string {
-	return fmt.Sprintf("it was created under root key %v, not the configured root key %v; if it was restored from another cluster, "+
-		"run 'blindfs recover' with that cluster's recovery identity", e.actual, e.expected)
+	return fmt.Sprintf("its keyring is not signed by an administrator under the configured root key %v, but under root key %v; "+
+		"if it was restored from another cluster, run 'blindfs recover' with that cluster's recovery identity", e.expected, e.actual)
 }
 
 func (*otherRootError) Unwrap() error {

@@ -152,6 +152,7 @@ func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
 			_, err = backup.Restore(t.Context(), administrator, &stream)
 			require.NoError(t, err)
 			callers := connectCallers(t, target, administrator, name, peers)
+			callers[clusterAdministrator].identity = keys.Identity
 			if isConfirmed {
 				require.NoError(t, backup.ConfirmMembers(t.Context(), administrator, name, func([]*wire.Approval) error { return nil }))
 			}
@@ -160,6 +161,9 @@ func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
 			for _, p := range probes {
 				if p.needsRole() && !isConfirmed {
 					p.lowest = clusterAdministrator
+				}
+				if needsDevice := p.methodName == wire.PurgeTrash.Name() || p.methodName == wire.SetTrashPolicy.Name(); needsDevice && !isConfirmed {
+					p.lowest++ // Every device is suspended.
 				}
 				p.assertLowestLevel(t, callers, p.lowest)
 			}
