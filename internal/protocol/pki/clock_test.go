@@ -1,8 +1,8 @@
 package pki
 
 import (
-	"crypto/x509"
 	"crypto/ed25519"
+	"crypto/x509"
 	"testing"
 	"testing/synctest"
 	"time"
