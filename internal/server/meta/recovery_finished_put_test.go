@@ -184,7 +184,7 @@ func TestFileWithoutNameIsNotLinkedAfterRecovery(t *testing.T) {
 			require.NoError(s, volume.WriteAt(s.Context(), info.ID, []byte("lost"), 0))
 			s.loseMajority()
 			if writesAgain {
-				require.NoError(s, s.volume.Commit(s.Context(), info.ID, content.Batch{content.NewWrite(make([]byte, format.BlockSize), 0)}))
+				require.NoError(s, s.volume.Commit(s.Context(), info.ID, content.Batch{content.NewTruncate(0), content.NewWrite(make([]byte, format.BlockSize), 0)}))
 			}
 			_, err = volume.Link(s.Context(), info.ID, format.RootID, "file", false)
 			require.ErrorContains(s, err, "force-rejoin may have lost")
