@@ -76,6 +76,7 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 		}
 	}
 	response, _ := r.response.(*Response)
+	r.request, r.startAttempt, r.response = nil, nil, nil // A copy in flight must not keep the messages.
 	return response, r.responder, err
 }
 

@@ -45,7 +45,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	return request.PlacementEpoch, nil
 }
 
-// putStage is the state of a quorumPut. It starts in stageKeys or stageDirect, and every other stage leads to stageRetrying.
+// putStage is the state of a quorumPut. Under each map it starts in stageUnplaced, stageKeys or stageDirect.
 type putStage int
 
 const (
