@@ -8,8 +8,7 @@ import (
 
 type timerKey struct{}
 
-// timerContext creates its runtime timer, and registers with its parent, only once Done is called. A caller that
-// waits through GetEndSignals needs neither.
+// timerContext creates its runtime timer only once Done is called. A caller that waits through GetEndSignals needs none.
 type timerContext struct {
 	context.Context
 	timer Timer
@@ -17,9 +16,7 @@ type timerContext struct {
 	mutex sync.Mutex
 	// err is set once Err has seen the end, or by stop.
 	err error
-	// canceled is EndSignals.Canceled, or nil before the first use.
-	canceled chan struct{}
-	// cancelable is nil until Done. Value hides it, so that derived contexts take their error from Err.
+	// cancelable is nil until the first wait. Value hides it, so that derived contexts take their error from Err.
 	cancelable context.Context
 	cancel     context.CancelFunc
 	expiry     *time.Timer
@@ -53,28 +50,20 @@ func GetDeadline(ctx context.Context) (deadline time.Time, hasDeadline bool) {
 	return deadline, hasDeadline
 }
 
-// EndSignals replaces Done for a caller that has a timer of its own. The context can end only when one of the channels,
-// which may be nil, is closed, or from ExpiryTime on unless that is zero. Err tells whether it has.
+// EndSignals replaces Done for a caller that has a timer of its own. The context can end only when Canceled, which may
+// be nil, is closed, or from ExpiryTime on unless that is zero. Err tells whether it has.
 type EndSignals struct {
-	Canceled, ParentDone <-chan struct{}
-	ExpiryTime           time.Time
+	// Canceled is not the parent's channel, because all the calls that select on one channel contend for its lock.
+	Canceled   <-chan struct{}
+	ExpiryTime time.Time
 }
 
 // GetEndSignals accepts any context.
 func GetEndSignals(ctx context.Context) EndSignals {
-	c := getExpiringContext(ctx)
-	if c == nil {
-		return EndSignals{Canceled: ctx.Done()}
+	if c := getExpiringContext(ctx); c != nil {
+		return EndSignals{c.getCancelable(false).Done(), c.timer.getExpiryTime()}
 	}
-	parentDone := c.Context.Done()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.canceled == nil {
-		if c.canceled = make(chan struct{}); c.err != nil {
-			close(c.canceled)
-		}
-	}
-	return EndSignals{c.canceled, parentDone, c.timer.getExpiryTime()}
+	return EndSignals{Canceled: ctx.Done()}
 }
 
 // getExpiringContext returns nil unless ctx itself is a result of WithTimeout that can expire.
@@ -92,11 +81,11 @@ func (c *timerContext) Value(key any) any {
 	return c.Context.Value(key)
 }
 
-func (c *timerContext) Done() <-chan struct{} { return c.getCancelable().Done() }
+func (c *timerContext) Done() <-chan struct{} { return c.getCancelable(true).Done() }
 
 // AfterFunc lets package context cancel derived contexts without a goroutine for each.
 func (c *timerContext) AfterFunc(f func()) (stop func() bool) {
-	return context.AfterFunc(c.getCancelable(), f)
+	return context.AfterFunc(c.getCancelable(true), f)
 }
 
 func (c *timerContext) Err() error {
@@ -123,17 +112,16 @@ func (c *timerContext) recordEnd(err error) error {
 	if c.err != nil || err == nil {
 		return c.err
 	}
-	if c.err = err; c.canceled != nil {
-		close(c.canceled)
+	if c.err = err; c.expiry != nil {
+		c.expiry.Stop()
 	}
 	if c.cancelable != nil {
-		c.expiry.Stop()
 		c.cancel()
 	}
 	return err
 }
 
-func (c *timerContext) getCancelable() context.Context {
+func (c *timerContext) getCancelable(needsTimer bool) context.Context {
 	if c.timer.timeout < 0 {
 		return c.Context
 	}
@@ -142,9 +130,10 @@ func (c *timerContext) getCancelable() context.Context {
 	if c.cancelable == nil {
 		if c.cancelable, c.cancel = context.WithCancel(c.Context); c.err != nil {
 			c.cancel()
-		} else {
-			c.expiry = time.AfterFunc(time.Until(c.timer.getExpiryTime()), c.checkExpiry)
 		}
+	}
+	if needsTimer && c.expiry == nil && c.err == nil {
+		c.expiry = time.AfterFunc(time.Until(c.timer.getExpiryTime()), c.checkExpiry)
 	}
 	return c.cancelable
 }

@@ -63,6 +63,17 @@ func TestDoneIsClosedIfFirstCalledAfterTheEnd(t *testing.T) {
 	})
 }
 
+func TestEndSignalsShareNoChannelWithParent(t *testing.T) {
+	parent, cancelParent := context.WithCancel(t.Context())
+	ctx, cancel := progress.WithTimeout(parent, time.Hour)
+	defer cancel()
+	signals := progress.GetEndSignals(ctx)
+	require.NotEqual(t, parent.Done(), signals.Canceled)
+	cancelParent()
+	<-signals.Canceled
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+}
+
 func TestEndSignalsNeedNoTimer(t *testing.T) {
 	parent := t.Context()
 	allocationCount := testing.AllocsPerRun(100, func() {
@@ -71,5 +82,5 @@ func TestEndSignalsNeedNoTimer(t *testing.T) {
 		progress.GetEndSignals(ctx)
 		cancel()
 	})
-	require.LessOrEqual(t, allocationCount, 3.0, "the context, its cancel function and one channel")
+	require.LessOrEqual(t, allocationCount, 5.0, "two contexts, their cancel functions and one channel")
 }

@@ -59,7 +59,7 @@ func (a *attemptObserver) HandleResult(err error) {
 	if a.Err = err; err != nil {
 		a.Response = nil
 	}
-	a.call.addResult((*Attempt)(a))
+	a.call.addResult((*Attempt)(a)).signal()
 }
 
 func (a *attemptObserver) HandleStatusChange() { a.call.Wake() }

@@ -95,28 +95,29 @@ func (c *Call) DeferNextSuccess() {
 // Wake causes a step, unless Run has returned. Any goroutine may call it once Run has begun.
 func (c *Call) Wake() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.waiter != nil {
-		c.waiter.signal()
-	}
+	w := c.waiter
+	c.mutex.Unlock()
+	w.signal()
 }
 
-func (c *Call) addResult(attempt *Attempt) {
+// addResult returns the waiter that is due a signal, or nil. A goroutine that was woken under the mutex would block on it at once.
+func (c *Call) addResult(attempt *Attempt) *waiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case c.waiter == nil:
 		c.handleLateResultLocked(attempt)
-		return
+		return nil
 	case c.firstResult == nil:
 		c.firstResult = attempt
 	default:
 		c.lastResult.next = attempt
 	}
-	if attempt.Err != nil || !c.isNextSuccessDeferred {
-		c.waiter.signal()
+	isDeferred := c.isNextSuccessDeferred && attempt.Err == nil
+	if c.lastResult, c.isNextSuccessDeferred = attempt, false; isDeferred {
+		return nil
 	}
-	c.lastResult, c.isNextSuccessDeferred = attempt, false
+	return c.waiter
 }
 
 func (c *Call) takeResult() *Attempt {

@@ -52,14 +52,18 @@ func (d *Driver) releaseWaiter(w *waiter) {
 	}
 }
 
+// signal does nothing on a nil waiter. A late signal costs the waiter's next call one needless step.
 func (w *waiter) signal() {
+	if w == nil {
+		return
+	}
 	select {
 	case w.events <- struct{}{}:
 	default:
 	}
 }
 
-// wait returns after a signal, after one of the channels of signals is closed, or at wakeTime unless that is zero.
+// wait returns after a signal, after signals.Canceled is closed, or at wakeTime unless that is zero.
 func (w *waiter) wait(signals progress.EndSignals, wakeTime time.Time) {
 	var expiry <-chan time.Time
 	if !wakeTime.IsZero() {
@@ -75,6 +79,5 @@ func (w *waiter) wait(signals progress.EndSignals, wakeTime time.Time) {
 	case <-w.events:
 	case <-expiry:
 	case <-signals.Canceled:
-	case <-signals.ParentDone:
 	}
 }
