@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,23 +159,18 @@ func TestAppendsAreExactAfterShortWrite(t *testing.T) {
 func testAppendAfterShortWrite(f *fixture, openFlags, writeFlags int) {
 	a, b := f.openOnBothMounts("file")
 	log := f.openFile(a.Name(), os.O_WRONLY|openFlags)
-	buffers := slices.Repeat([][]byte{{'w'}}, 1024)
+	pager := startMount(f.T, f.cluster)
 	for range 5 {
-		var isStopping atomic.Bool
-		var truncates errgroup.Group
-		truncates.Go(func() (err error) {
-			for err == nil && !isStopping.Load() && f.Context().Err() == nil {
-				err = b.Truncate(0)
-			}
-			return err
-		})
-		waitUntil(f.T, "a truncate has ended an untraced write", func() bool {
-			require.NoError(f, errors.Join(a.Truncate(0), reopenFile(a)))
-			byteCount, err := unix.Pwritev(int(a.Fd()), buffers, 0)
-			return f.isApplied(a, err) && byteCount < len(buffers) || !f.isUntraceable
-		})
-		isStopping.Store(true)
-		require.NoError(f, errors.Join(truncates.Wait(), b.Truncate(0)))
+		require.NoError(f, errors.Join(a.Truncate(0), reopenFile(a)))
+		_, finish := f.startBlockedCall(pager, 'w', func(buffer []byte) (int, error) { return unix.Pwrite(int(a.Fd()), buffer, 0) })
+		if f.isUntraceable {
+			waitUntil(f.T, "the first part is committed", func() bool { return f.getSize(b) > 0 })
+		}
+		require.NoError(f, b.Truncate(0))
+		byteCount, err := finish()
+		require.NoError(f, err)
+		require.Equal(f, f.isUntraceable, byteCount < getSplitCallSize(), "whether byteCount %d is short", byteCount)
+		require.NoError(f, b.Truncate(0))
 		f.runAfterForeignChange(log, func() error { return writeWithFlags(log, "record", 0, writeFlags) })
 		require.Equal(f, "record", readFile(f.T, b.Name()))
 	}
