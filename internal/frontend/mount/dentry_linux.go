@@ -27,6 +27,14 @@ func (t *nodeTable) removeName(key entryKey) {
 	t.deleteDentry(t.dentries[key])
 }
 
+// detachRemovedDirectory follows the removal of d, which may be nil. The kernel marks a removed directory's inode S_DEAD
+// permanently, so it needs a new node if it is restored from the trash.
+func (t *nodeTable) detachRemovedDirectory(d *dentry) {
+	if d != nil && d.child.lastSeen.Load().mode.IsDir() {
+		t.detach(d.child)
+	}
+}
+
 // moveDentry follows a rename, and returns the dentries that it made.
 func (t *nodeTable) moveDentry(oldParent *node, oldName string, newParent *node, newName string, isExchange bool) (moved []*dentry) {
 	t.mutex.Lock()

@@ -131,8 +131,10 @@ func (f *fileSystem) handleRemoval(interrupt <-chan struct{}, header *fuse.InHea
 		if err := f.recheckStickyBit(ctx, parent, name, header.Caller); err != nil {
 			return err
 		}
+		removed := f.nodes.findDentry(entryKey{parent.id, name})
 		err := remove(f.requireLocks(parent, header.Pid), ctx, parent.id, name)
 		if err == nil {
+			f.nodes.detachRemovedDirectory(removed)
 			f.nodes.removeName(entryKey{parent.id, name})
 		}
 		return err

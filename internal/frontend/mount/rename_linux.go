@@ -44,6 +44,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		defer newParent.changes.recordLocalChange()
+		replaced := f.nodes.findDentry(entryKey{newParent.id, newName})
 		err := f.volume.PrepareRename(ctx, parent.id, oldName)
 		if err == nil && isExchange {
 			err = f.volume.PrepareRename(ctx, newParent.id, newName)
@@ -53,6 +54,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		}
 		if err != nil {
 			return err
+		}
+		if !isExchange {
+			f.nodes.detachRemovedDirectory(replaced)
 		}
 		for _, moved := range f.nodes.moveDentry(parent, oldName, newParent, newName, isExchange) {
 			moved.child.names.recordLock(moved.parent.id, advanceClock())
