@@ -30,6 +30,8 @@ So an `io_uring` write that starts while its thread returns from an append to th
 ## Wrong guesses
 
 - A handle first took the probe's result at its open. A file that was opened in the first moments of a mount then counted as being on a defective kernel. Requests now wait for the probe.
+- Only an open renewed a handle, so a program that opened, locked and wrote got `ESTALE` in a chaos run. A lock now does too. If the file has had a foreign change, it first resets
+  the kernel's size under the inode's lock, which waits for every append at an older size. A large read that spans the lock can mix two versions.
 - `kernel_shrink_linux.go` was expected to go too. It also guards zeros of a single client's mapping, and stays.
 
 ## Rows

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -227,7 +229,7 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 		// flock(2) releases a lock to convert it, so two upgrades cannot wait for each other.
 		f.releaseLocks(file, use)
 	case conflict == nil && change.Mode != lock.Unlocked && err == nil:
-		err = f.refreshLockedFile(ctx, file, in.Pid)
+		err = f.refreshLockedFile(ctx, file, f.handles.get(in.Fh), in.Pid)
 	}
 	return conflict, err
 }
@@ -236,11 +238,20 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 // coherent across mounts that lock. It fails only if the kernel has no such pages.
 func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nodeID, 0, 0) }
 
-// refreshLockedFile shows the previous holder's changes to existing mappings. The kernel writes back no store
-// past its own size.
-func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, threadID uint32) error {
+// refreshLockedFile shows the previous holder's changes to existing mappings and to untraced calls. The kernel writes back
+// no store past its own size.
+func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, opened *openHandle, threadID uint32) error {
 	f.synchronizeFile(file)
-	if err := f.refreshKernelSize(ctx, file, threadID); err != nil {
+	var current content.Info
+	var fetch errgroup.Group // The two requests share one round trip.
+	fetch.Go(func() (err error) {
+		current, err = f.volume.StatContent(ctx, file.id)
+		return err
+	})
+	if err := cmp.Or(f.refreshKernelSize(ctx, file, threadID), fetch.Wait()); err != nil {
+		return err
+	}
+	if err := f.renewHandle(ctx, file, opened, current); err != nil {
 		return err
 	}
 	return f.restoreKernelSize(ctx, file, threadID)

@@ -26,9 +26,10 @@ func (f *fileSystem) openFile(id format.FileID, generation uint64, hold *namespa
 	file := f.volume.OpenFile(id, isOpenForWriting(flags))
 	isReadWrite := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	opened := &openHandle{
-		fileID: id, inodeNumber: getInodeNumber(id), openerID: threadID, openTime: advanceClock(), openGeneration: generation, hold: hold, file: file,
+		fileID: id, inodeNumber: getInodeNumber(id), openerID: threadID, openTime: advanceClock(), hold: hold, file: file,
 		isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0,
 	}
+	opened.baseGeneration.Store(generation)
 	if isReadWrite {
 		f.cache.mappings.addHandle(opened)
 	}

@@ -65,11 +65,12 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 		f.prefetcher.RecordRead(f.lifetime, opened.fileID)
 		f.prefetcher.WaitForPrefetch(ctx, opened.fileID)
 	}
+	baseGeneration := opened.baseGeneration.Load() // HasForeignChange needs an info that is fetched later.
 	byteCount, info, err := opened.file.ReadWithInfo(ctx, buffer, int64(in.Offset))
 	if err != nil || byteCount == 0 { // The end of the file is right for any call.
 		return 0, err
 	}
-	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, opened.openGeneration, info)
+	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, baseGeneration, info)
 	if err == nil {
 		err = opened.checkRead(ctx, describeRead(opened, in), &f.ringOffsets, hasForeignChange)
 	}

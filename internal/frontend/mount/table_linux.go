@@ -197,8 +197,8 @@ type openHandle struct {
 	// openerID is the thread that opened a file.
 	openerID uint32
 	openTime logicalTime
-	// openGeneration is the plaintext generation whose size the kernel had at the open.
-	openGeneration uint64
+	// baseGeneration is the plaintext generation whose size the kernel had at the open, or at a later lock.
+	baseGeneration atomic.Uint64
 	// mayRepeatOffset is set if io_uring may send a request at the offset of an earlier one: see ringOffsets.
 	mayRepeatOffset atomic.Bool
 	splitWrites     splitWrites

@@ -2,8 +2,8 @@ package mount
 
 // An untraced request can be any part of its call, and its offset can be the kernel's size, as with RWF_APPEND. Serving it
 // at that offset is right while no other client changes the file. So once another client has changed a file since its
-// open, the untraced requests on that handle get ESTALE, and change nothing. A call that has transferred bytes returns
-// their count.
+// open, or since the handle's last lock, the untraced requests on that handle get ESTALE, and change nothing. A call that has
+// transferred bytes returns their count.
 //
 // They also get ESTALE where the kernel may have sent a wrong offset: see ringOffsets.
 
@@ -47,6 +47,16 @@ func (h *openHandle) recordShortCall(ctx context.Context, request caller.DataReq
 	}
 }
 
+// renewHandle follows the grant of a lock through opened, and makes its untraced requests accept the changes up to current.
+// resetKernelSize takes the inode's lock, so every write whose offset is from an older size has ended by then.
+func (f *fileSystem) renewHandle(ctx context.Context, file *node, opened *openHandle, current content.Info) error {
+	hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, opened.baseGeneration.Load(), current)
+	if hasForeignChange && f.resetKernelSize(ctx, file) == nil { // After a failure, only untraced requests have to fail.
+		opened.baseGeneration.Store(current.GetPlaintextGeneration())
+	}
+	return err
+}
+
 // applyUntracedWrite commits at once, because a refusal must reach the write's caller.
 func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
 	if opened.hasSuspectOffsets(ctx, in.Pid, &f.ringOffsets) {
@@ -60,7 +70,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle,
 		change = content.NewExtension(data, int64(in.Offset))
 	}
 	defer f.volume.CountExtension(ctx, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
-	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.openGeneration)
+	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.baseGeneration.Load())
 	if errors.Is(err, errcode.Conflict) {
 		return errUntraced
 	}
