@@ -41,7 +41,7 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.NotDirectory), errors.Is(err, errcode.FileDeleted), err == nil && id != t.file.ID:
 		return ErrNameChanged
 	case err == nil:
-		t.expectedFreezes, t.isSolo = actual, true // The leader checks only a count of 0 for a combiner.
+		t.expectedFreezes, t.isCombiningDisabled = actual, true // The leader checks only a count of 0 for a combiner.
 	}
 	return err
 }

@@ -86,7 +86,7 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 	request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
 	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
 		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
-	if len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isSolo && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
+	if len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isCombiningDisabled && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
 			request.Queued = t.sealCopy(combinerID)
 		}

@@ -45,8 +45,8 @@ type transaction struct {
 	// interior is the uploaded part of a large write that does not depend on the base, the result of
 	// uploadPrefix during one attempt, or nil.
 	interior *wire.Extent
-	// isSolo keeps the mutations from other clients: this client waits for a lease and applies them itself.
-	isSolo bool
+	// isCombiningDisabled keeps the mutations from other clients: this client waits for a lease and applies them itself.
+	isCombiningDisabled bool
 	// hasRelayFailed keeps later attempts from using the relay.
 	hasRelayFailed bool
 	// hasYielded is set once an attempt has given up its lease for other writers.

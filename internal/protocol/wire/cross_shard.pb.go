@@ -136,8 +136,8 @@ func (x *ShardQuery) GetCommitBarrier() bool {
 	return false
 }
 
-// ShardFacts is read from one state of a shard.
-type ShardFacts struct {
+// ShardQueryResponse is read from one state of a shard.
+type ShardQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each of usage_volumes.
 	UsedBlocks     []uint64 `protobuf:"varint,1,rep,packed,name=used_blocks,json=usedBlocks,proto3" json:"used_blocks,omitempty"`
@@ -162,20 +162,20 @@ type ShardFacts struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardFacts) Reset() {
-	*x = ShardFacts{}
+func (x *ShardQueryResponse) Reset() {
+	*x = ShardQueryResponse{}
 	mi := &file_cross_shard_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardFacts) String() string {
+func (x *ShardQueryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardFacts) ProtoMessage() {}
+func (*ShardQueryResponse) ProtoMessage() {}
 
-func (x *ShardFacts) ProtoReflect() protoreflect.Message {
+func (x *ShardQueryResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_cross_shard_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -187,89 +187,89 @@ func (x *ShardFacts) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardFacts.ProtoReflect.Descriptor instead.
-func (*ShardFacts) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardQueryResponse.ProtoReflect.Descriptor instead.
+func (*ShardQueryResponse) Descriptor() ([]byte, []int) {
 	return file_cross_shard_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ShardFacts) GetUsedBlocks() []uint64 {
+func (x *ShardQueryResponse) GetUsedBlocks() []uint64 {
 	if x != nil {
 		return x.UsedBlocks
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetSnapshotBlocks() uint64 {
+func (x *ShardQueryResponse) GetSnapshotBlocks() uint64 {
 	if x != nil {
 		return x.SnapshotBlocks
 	}
 	return 0
 }
 
-func (x *ShardFacts) GetSessionExpired() bool {
+func (x *ShardQueryResponse) GetSessionExpired() bool {
 	if x != nil {
 		return x.SessionExpired
 	}
 	return false
 }
 
-func (x *ShardFacts) GetHasInode() []bool {
+func (x *ShardQueryResponse) GetHasInode() []bool {
 	if x != nil {
 		return x.HasInode
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetClonedSessions() []uint64 {
+func (x *ShardQueryResponse) GetClonedSessions() []uint64 {
 	if x != nil {
 		return x.ClonedSessions
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetAccessVersion() uint64 {
+func (x *ShardQueryResponse) GetAccessVersion() uint64 {
 	if x != nil {
 		return x.AccessVersion
 	}
 	return 0
 }
 
-func (x *ShardFacts) GetPlacementEpoch() uint64 {
+func (x *ShardQueryResponse) GetPlacementEpoch() uint64 {
 	if x != nil {
 		return x.PlacementEpoch
 	}
 	return 0
 }
 
-func (x *ShardFacts) GetSessionsVersion() uint64 {
+func (x *ShardQueryResponse) GetSessionsVersion() uint64 {
 	if x != nil {
 		return x.SessionsVersion
 	}
 	return 0
 }
 
-func (x *ShardFacts) GetMinContents() []*ContentsVersion {
+func (x *ShardQueryResponse) GetMinContents() []*ContentsVersion {
 	if x != nil {
 		return x.MinContents
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetHistories() []*ContentsHistory {
+func (x *ShardQueryResponse) GetHistories() []*ContentsHistory {
 	if x != nil {
 		return x.Histories
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetTrashMarks() []*TrashMark {
+func (x *ShardQueryResponse) GetTrashMarks() []*TrashMark {
 	if x != nil {
 		return x.TrashMarks
 	}
 	return nil
 }
 
-func (x *ShardFacts) GetTrashBlocks() uint64 {
+func (x *ShardQueryResponse) GetTrashBlocks() uint64 {
 	if x != nil {
 		return x.TrashBlocks
 	}
@@ -518,9 +518,8 @@ const file_cross_shard_proto_rawDesc = "" +
 	"allowStale\x12!\n" +
 	"\fhistory_keys\x18F \x03(\fR\vhistoryKeys\x12%\n" +
 	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrierB\x12\n" +
-	"\x10_snapshot_volume\"\x8d\x04\n" +
-	"\n" +
-	"ShardFacts\x12\x1f\n" +
+	"\x10_snapshot_volume\"\x95\x04\n" +
+	"\x12ShardQueryResponse\x12\x1f\n" +
 	"\vused_blocks\x18\x01 \x03(\x04R\n" +
 	"usedBlocks\x12'\n" +
 	"\x0fsnapshot_blocks\x18\x02 \x01(\x04R\x0esnapshotBlocks\x12'\n" +
@@ -565,7 +564,7 @@ func file_cross_shard_proto_rawDescGZIP() []byte {
 var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cross_shard_proto_goTypes = []any{
 	(*ShardQuery)(nil),                // 0: blindfs.ShardQuery
-	(*ShardFacts)(nil),                // 1: blindfs.ShardFacts
+	(*ShardQueryResponse)(nil),        // 1: blindfs.ShardQueryResponse
 	(*TombstoneDelivery)(nil),         // 2: blindfs.TombstoneDelivery
 	(*ModeAnnouncement)(nil),          // 3: blindfs.ModeAnnouncement
 	(*TombstoneDeliveryResponse)(nil), // 4: blindfs.TombstoneDeliveryResponse
@@ -577,9 +576,9 @@ var file_cross_shard_proto_goTypes = []any{
 	(*InodeView)(nil),                 // 10: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	6,  // 0: blindfs.ShardFacts.min_contents:type_name -> blindfs.ContentsVersion
-	7,  // 1: blindfs.ShardFacts.histories:type_name -> blindfs.ContentsHistory
-	8,  // 2: blindfs.ShardFacts.trash_marks:type_name -> blindfs.TrashMark
+	6,  // 0: blindfs.ShardQueryResponse.min_contents:type_name -> blindfs.ContentsVersion
+	7,  // 1: blindfs.ShardQueryResponse.histories:type_name -> blindfs.ContentsHistory
+	8,  // 2: blindfs.ShardQueryResponse.trash_marks:type_name -> blindfs.TrashMark
 	9,  // 3: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
 	10, // 4: blindfs.FileStates.views:type_name -> blindfs.InodeView
 	5,  // [5:5] is the sub-list for method output_type

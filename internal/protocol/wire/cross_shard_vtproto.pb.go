@@ -129,7 +129,7 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ShardFacts) MarshalVT() (dAtA []byte, err error) {
+func (m *ShardQueryResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -142,12 +142,12 @@ func (m *ShardFacts) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ShardFacts) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShardQueryResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ShardFacts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShardQueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -545,7 +545,7 @@ func (m *ShardQuery) SizeVT() (n int) {
 	return n
 }
 
-func (m *ShardFacts) SizeVT() (n int) {
+func (m *ShardQueryResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -958,7 +958,7 @@ func (m *ShardQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ShardFacts) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ShardQueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -981,10 +981,10 @@ func (m *ShardFacts) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ShardFacts: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardQueryResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ShardFacts: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardQueryResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -12,7 +12,7 @@ var (
 // with the volume's usage.
 var (
 	RaiseQuotaShare = rpc.NewMethod[QuotaShareRequest, QuotaShares](97, "RaiseQuotaShare", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
-	FenceQuotaShare = rpc.NewMethod[QuotaFence, ShardFacts](98, "FenceQuotaShare", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	FenceQuotaShare = rpc.NewMethod[QuotaFence, ShardQueryResponse](98, "FenceQuotaShare", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 )
 
 // GetShare returns 0 for a shard that has no share yet.

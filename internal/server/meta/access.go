@@ -16,8 +16,8 @@ const maxStepChanges = 64
 
 // isAccessApplied reports whether every shard has committed the fences of the access log through version.
 func (s *Server) isAccessApplied(ctx context.Context, version uint64) bool {
-	factsByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{}, s.queryShard)
-	return err == nil && !slices.ContainsFunc(factsByShard, func(facts *wire.ShardFacts) bool { return facts.AccessVersion < version })
+	responsesByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{}, s.queryShard)
+	return err == nil && !slices.ContainsFunc(responsesByShard, func(response *wire.ShardQueryResponse) bool { return response.AccessVersion < version })
 }
 
 func (l *shardLeader) listAccessChanges(cursor content.AccessCursor) ([]*wire.AccessChange, error) {

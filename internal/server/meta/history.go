@@ -37,21 +37,21 @@ func (s *Server) readShardHistories(ctx context.Context, index uint32, volume fo
 	for _, named := range files {
 		query.HistoryKeys = append(query.HistoryKeys, content.FileKey{Volume: volume, File: format.FileID(named.File)}.Encode())
 	}
-	facts, err := s.queryOtherShard(ctx, query)
-	for position, history := range facts.GetHistories() {
+	response, err := s.queryOtherShard(ctx, query)
+	for position, history := range response.GetHistories() {
 		files[position].History = history
 	}
 	return err
 }
 
 // queryOtherShard is queryShardLinearizably during a client's request to another shard.
-func (s *Server) queryOtherShard(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-	facts, err := s.queryShardLinearizably(ctx, query)
+func (s *Server) queryOtherShard(ctx context.Context, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
+	response, err := s.queryShardLinearizably(ctx, query)
 	// A redirect would send the client to the servers of the wrong shard, and another replica may still reach the leader.
 	if s.getShard(query.Shard).group.HasPermanentReplica() && errors.Is(err, errcode.Unavailable) || errors.Is(err, errcode.NotLeader) {
 		return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)
 	}
-	return facts, err
+	return response, err
 }
 
 // checkRecoveredFile follows a read of a file's current contents. Until the repair of a recovered shard has marked the
@@ -101,12 +101,12 @@ func (s *Server) checkRecoveredCommit(target *shard, request *wire.CommitRequest
 
 func (s *Server) lacksMinContents(ctx context.Context, target *shard, key content.FileKey) (isLacking bool, err error) {
 	query := &wire.ShardQuery{Shard: format.GetVolumeShard(key.Volume, s.config.ShardCount), InodeKeys: [][]byte{key.Encode()}}
-	facts, err := s.queryOtherShard(ctx, query)
+	response, err := s.queryOtherShard(ctx, query)
 	if err != nil {
 		return false, err
 	}
 	err = target.group.Read(ctx, func(reader kv.Reader) error {
-		isLacking = content.IsMarkedIncomplete(reader, key) || content.LacksVersion(reader, key, facts.MinContents[0])
+		isLacking = content.IsMarkedIncomplete(reader, key) || content.LacksVersion(reader, key, response.MinContents[0])
 		return nil
 	})
 	return isLacking, err

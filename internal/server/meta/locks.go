@@ -162,8 +162,8 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 		if err != nil || len(files) == 0 {
 			return err == nil, err
 		}
-		factsByShard, err := l.server.queryAllShards(ctx, &wire.ShardQuery{Session: id}, l.server.queryShard)
-		if err != nil || slices.ContainsFunc(factsByShard, func(facts *wire.ShardFacts) bool { return !facts.SessionExpired }) {
+		responsesByShard, err := l.server.queryAllShards(ctx, &wire.ShardQuery{Session: id}, l.server.queryShard)
+		if err != nil || slices.ContainsFunc(responsesByShard, func(response *wire.ShardQueryResponse) bool { return !response.SessionExpired }) {
 			return false, err
 		}
 		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: true, CheckTentative: true}

@@ -21,7 +21,7 @@ import (
 // queryTimeout bounds each attempt of queryShard, and so how long a shard without a quorum delays the work of the others.
 const queryTimeout = timing.QueryTimeout
 
-func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
@@ -35,92 +35,92 @@ func (s *Server) handleQueryShard(ctx context.Context, caller rpc.Peer, query *w
 		}
 	}
 	if query.AllowStale {
-		return target.readLocalFacts(query)
+		return target.answerQueryLocally(query)
 	}
-	return serveRead(ctx, target, query, readFacts)
+	return serveRead(ctx, target, query, answerQuery)
 }
 
-func (s *shard) readLocalFacts(query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
+func (s *shard) answerQueryLocally(query *wire.ShardQuery) (response *wire.ShardQueryResponse, err error) {
 	err = s.group.ReadLocal(func(reader kv.Reader) (err error) {
-		facts, err = readFacts(reader, query)
+		response, err = answerQuery(reader, query)
 		return err
 	})
-	return facts, err
+	return response, err
 }
 
-func readFacts(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-	facts := &wire.ShardFacts{
+func answerQuery(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
+	response := &wire.ShardQueryResponse{
 		AccessVersion: content.FenceCursor.Get(reader), PlacementEpoch: content.GetFenceEpoch(reader), SessionsVersion: session.GetVersion(reader),
 		TrashBlocks:    namespace.GetTrashBlocks(reader),
 		SessionExpired: query.Session != 0 && session.IsExpired(reader, query.Session),
 	}
 	for _, volume := range query.UsageVolumes {
-		facts.UsedBlocks = append(facts.UsedBlocks, content.GetUsedBlocks(reader, format.VolumeID(volume)))
+		response.UsedBlocks = append(response.UsedBlocks, content.GetUsedBlocks(reader, format.VolumeID(volume)))
 	}
 	if query.SnapshotVolume != nil {
-		facts.SnapshotBlocks = content.GetSnapshotBlocks(reader, format.VolumeID(*query.SnapshotVolume))
+		response.SnapshotBlocks = content.GetSnapshotBlocks(reader, format.VolumeID(*query.SnapshotVolume))
 	}
 	if query.ListClonedSessions {
-		facts.ClonedSessions = session.ListCloned(reader)
+		response.ClonedSessions = session.ListCloned(reader)
 	}
 	keys, err := content.ParseFileKeys(query.InodeKeys)
 	for _, key := range keys {
 		inode := namespace.FindInode(reader, key.Volume, key.File)
-		facts.TrashMarks = append(facts.TrashMarks, &wire.TrashMark{IsTrashed: inode.GetTrashState() == wire.Inode_TRASHED, Version: inode.GetTrashVersion()})
-		facts.HasInode = append(facts.HasInode, inode != nil)
-		facts.MinContents = append(facts.MinContents, cmp.Or(inode.GetMinContents(), &wire.ContentsVersion{}))
+		response.TrashMarks = append(response.TrashMarks, &wire.TrashMark{IsTrashed: inode.GetTrashState() == wire.Inode_TRASHED, Version: inode.GetTrashVersion()})
+		response.HasInode = append(response.HasInode, inode != nil)
+		response.MinContents = append(response.MinContents, cmp.Or(inode.GetMinContents(), &wire.ContentsVersion{}))
 	}
 	historyKeys, historyErr := content.ParseFileKeys(query.HistoryKeys)
 	for _, key := range historyKeys {
-		facts.Histories = append(facts.Histories, content.GetHistory(reader, key))
+		response.Histories = append(response.Histories, content.GetHistory(reader, key))
 	}
-	return facts, cmp.Or(err, historyErr)
+	return response, cmp.Or(err, historyErr)
 }
 
 // queryShard reads this server's replica if it has one that follows its leader. Any replica can lag, so the caller may act only on facts that stay true.
-func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, err error) {
+func (s *Server) queryShard(ctx context.Context, query *wire.ShardQuery) (response *wire.ShardQueryResponse, err error) {
 	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
-		return target.readLocalFacts(query)
+		return target.answerQueryLocally(query)
 	}
-	facts, _, err = s.queryRemoteShard(ctx, query)
-	return facts, err
+	response, _, err = s.queryRemoteShard(ctx, query)
+	return response, err
 }
 
 // queryRemoteShard asks the shard's servers, and accepts a stale answer only if it gets no other.
-func (s *Server) queryRemoteShard(ctx context.Context, query *wire.ShardQuery) (facts *wire.ShardFacts, isStale bool, err error) {
+func (s *Server) queryRemoteShard(ctx context.Context, query *wire.ShardQuery) (response *wire.ShardQueryResponse, isStale bool, err error) {
 	// A linearizable read comes first, so that a replica that is partitioned from its group does not keep answering.
 	for _, isStale = range []bool{false, true} {
 		request := proto.CloneOf(query)
 		request.AllowStale = isStale
 		callContext, cancel := context.WithTimeout(ctx, s.router.ExtendTimeout(queryTimeout))
-		facts, err = routing.Call(callContext, s.router, query.Shard, wire.QueryShard, request)
+		response, err = routing.Call(callContext, s.router, query.Shard, wire.QueryShard, request)
 		if cancel(); err == nil {
 			break
 		}
 	}
-	return facts, isStale, err
+	return response, isStale, err
 }
 
-func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
+func (s *Server) queryShardLinearizably(ctx context.Context, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
 	if target := s.getShard(query.Shard); target.group.HasPermanentReplica() {
-		return serveRead(ctx, target, query, readFacts)
+		return serveRead(ctx, target, query, answerQuery)
 	}
 	return routing.Call(ctx, s.router, query.Shard, wire.QueryShard, query)
 }
 
-// queryAllShards runs a query on each shard in parallel. The facts of a shard that fails are nil.
+// queryAllShards runs a query on each shard in parallel. The response of a shard that fails is nil.
 func (s *Server) queryAllShards(ctx context.Context, template *wire.ShardQuery,
-	run func(context.Context, *wire.ShardQuery) (*wire.ShardFacts, error),
-) ([]*wire.ShardFacts, error) {
-	facts := make([]*wire.ShardFacts, s.router.GetShardCount())
+	run func(context.Context, *wire.ShardQuery) (*wire.ShardQueryResponse, error),
+) ([]*wire.ShardQueryResponse, error) {
+	responses := make([]*wire.ShardQueryResponse, s.router.GetShardCount())
 	var queries errgroup.Group
-	for index := range facts {
+	for index := range responses {
 		query := proto.CloneOf(template)
 		query.Shard = uint32(index + 1)
 		queries.Go(func() (err error) {
-			facts[index], err = run(ctx, query)
+			responses[index], err = run(ctx, query)
 			return err
 		})
 	}
-	return facts, queries.Wait()
+	return responses, queries.Wait()
 }

@@ -13,12 +13,12 @@ import (
 
 func (s *Server) handleGetQuota(ctx context.Context, _ rpc.Peer, request *wire.Quota) (*wire.Quota, error) {
 	quota := &wire.Quota{Volume: request.Volume}
-	factsByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{request.Volume}}, s.queryShardLinearizably)
+	responsesByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{request.Volume}}, s.queryShardLinearizably)
 	if err != nil {
 		return nil, err
 	}
-	for _, facts := range factsByShard {
-		quota.UsedBlocks += min(facts.UsedBlocks[0], math.MaxUint64-quota.UsedBlocks)
+	for _, response := range responsesByShard {
+		quota.UsedBlocks += min(response.UsedBlocks[0], math.MaxUint64-quota.UsedBlocks)
 	}
 	return quota, s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
 		quota.LimitBlocks = cluster.GetQuota(reader, request.Volume)

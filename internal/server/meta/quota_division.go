@@ -28,8 +28,8 @@ const (
 // shareWaiter is a request in a shareQueues.
 type shareWaiter struct {
 	*wire.QuotaShareRequest
-	// reachableFacts is the result of surveyUsage, or nil if the unassigned blocks seemed to suffice.
-	reachableFacts []*wire.ShardFacts
+	// reachableResponses is the result of surveyUsage, or nil if the unassigned blocks seemed to suffice.
+	reachableResponses []*wire.ShardQueryResponse
 	// isGranted, shares and err are final once done is closed.
 	isGranted bool
 	shares    *wire.QuotaShares
@@ -67,8 +67,8 @@ func (q *shareQueues) takeBatch(volume uint64) []*shareWaiter {
 }
 
 // awaitDivision fails with Conflict if the request must be evaluated again.
-func (s *Server) awaitDivision(ctx context.Context, request *wire.QuotaShareRequest, reachableFacts []*wire.ShardFacts) (*wire.QuotaShares, error) {
-	waiter := &shareWaiter{QuotaShareRequest: request, reachableFacts: reachableFacts, done: make(chan struct{})}
+func (s *Server) awaitDivision(ctx context.Context, request *wire.QuotaShareRequest, reachableResponses []*wire.ShardQueryResponse) (*wire.QuotaShares, error) {
+	waiter := &shareWaiter{QuotaShareRequest: request, reachableResponses: reachableResponses, done: make(chan struct{})}
 	if s.shareQueues.addWaiter(waiter) {
 		s.commitTasks.Go(func() { s.runDivisions(request.Volume) })
 	}
@@ -108,15 +108,15 @@ func (s *Server) divideQuota(volume uint64, batch []*shareWaiter) (shares *wire.
 	}
 	previousBlocks := slices.Clone(shares.Blocks)
 	grantUnassignedBlocks(batch, limit, shares.Blocks)
-	var reachableFacts []*wire.ShardFacts
+	var reachableResponses []*wire.ShardQueryResponse
 	var minVersion uint64
 	for _, waiter := range batch {
-		if minVersion = max(minVersion, waiter.MinVersion); !waiter.isGranted && waiter.reachableFacts != nil {
-			reachableFacts = waiter.reachableFacts
+		if minVersion = max(minVersion, waiter.MinVersion); !waiter.isGranted && waiter.reachableResponses != nil {
+			reachableResponses = waiter.reachableResponses
 		}
 	}
-	if hasFenced = reachableFacts != nil; hasFenced {
-		shares.Blocks = grantFreeBlocks(batch, limit, previousBlocks, s.fenceShards(ctx, shares, reachableFacts))
+	if hasFenced = reachableResponses != nil; hasFenced {
+		shares.Blocks = grantFreeBlocks(batch, limit, previousBlocks, s.fenceShards(ctx, shares, reachableResponses))
 	}
 	hasGrant := slices.ContainsFunc(batch, func(waiter *shareWaiter) bool { return waiter.isGranted })
 	if !hasGrant || !hasFenced && shares.Version >= minVersion && slices.Equal(shares.Blocks, previousBlocks) {
@@ -150,46 +150,46 @@ func grantUnassignedBlocks(batch []*shareWaiter, limit uint64, blocks []uint64) 
 }
 
 // fenceShards fences the version of shares in the reachable shards, and returns the usage of those that answer.
-func (s *Server) fenceShards(ctx context.Context, shares *wire.QuotaShares, reachableFacts []*wire.ShardFacts) []*wire.ShardFacts {
+func (s *Server) fenceShards(ctx context.Context, shares *wire.QuotaShares, reachableResponses []*wire.ShardQueryResponse) []*wire.ShardQueryResponse {
 	ctx, cancel := context.WithTimeout(ctx, s.router.ExtendTimeout(divisionTimeout))
 	defer cancel()
-	fencedFacts, _ := s.queryAllShards(ctx, &wire.ShardQuery{}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-		if index := int(query.Shard) - 1; index < len(reachableFacts) && reachableFacts[index] == nil {
+	fencedResponses, _ := s.queryAllShards(ctx, &wire.ShardQuery{}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
+		if index := int(query.Shard) - 1; index < len(reachableResponses) && reachableResponses[index] == nil {
 			return nil, errcode.Unavailable
 		}
 		return routing.Call(ctx, s.router, query.Shard, wire.FenceQuotaShare, &wire.QuotaFence{Volume: shares.Volume, Shard: query.Shard, MinVersion: shares.Version + 1})
 	})
-	return fencedFacts
+	return fencedResponses
 }
 
 // grantFreeBlocks returns shares that consist of the usage at the fence, the growth of the requests that fit, and an
 // equal part of half of the remainder.
-func grantFreeBlocks(batch []*shareWaiter, limit uint64, previousBlocks []uint64, fencedFacts []*wire.ShardFacts) []uint64 {
-	blocks, free := lowerShares(limit, previousBlocks, fencedFacts)
+func grantFreeBlocks(batch []*shareWaiter, limit uint64, previousBlocks []uint64, fencedResponses []*wire.ShardQueryResponse) []uint64 {
+	blocks, free := lowerShares(limit, previousBlocks, fencedResponses)
 	for _, waiter := range batch {
 		if waiter.isGranted = waiter.GrowthBlocks <= free; waiter.isGranted {
 			blocks[waiter.Shard-1] += waiter.GrowthBlocks
 			free -= waiter.GrowthBlocks
 		}
 	}
-	for index, facts := range fencedFacts {
-		if facts != nil {
+	for index, response := range fencedResponses {
+		if response != nil {
 			blocks[index] += free / uint64(2*len(blocks))
 		}
 	}
 	return blocks
 }
 
-// lowerShares replaces the share of each shard that has facts with its usage, and also returns the rest of the limit.
-func lowerShares(limit uint64, previousBlocks []uint64, factsByShard []*wire.ShardFacts) (blocks []uint64, free uint64) {
-	blocks = make([]uint64, max(len(factsByShard), len(previousBlocks)))
+// lowerShares replaces the share of each shard that has responded with its usage, and also returns the rest of the limit.
+func lowerShares(limit uint64, previousBlocks []uint64, responsesByShard []*wire.ShardQueryResponse) (blocks []uint64, free uint64) {
+	blocks = make([]uint64, max(len(responsesByShard), len(previousBlocks)))
 	copy(blocks, previousBlocks)
-	for index, facts := range factsByShard {
-		if facts != nil {
-			blocks[index] = facts.UsedBlocks[0]
+	for index, response := range responsesByShard {
+		if response != nil {
+			blocks[index] = response.UsedBlocks[0]
 		}
 	}
-	if len(previousBlocks) == 0 && slices.Contains(factsByShard, nil) {
+	if len(previousBlocks) == 0 && slices.Contains(responsesByShard, nil) {
 		return blocks, 0 // Before the first division, nothing bounds the usage of a shard.
 	}
 	return blocks, subtractBlocks(limit, sumBlocks(blocks...))

@@ -80,38 +80,38 @@ func (s *Server) raiseShare(ctx context.Context, request *wire.QuotaShareRequest
 	case int(request.Shard) <= len(shares.Blocks) && missing <= subtractBlocks(limit, sumBlocks(shares.Blocks...)):
 		return s.awaitDivision(ctx, request, nil)
 	}
-	reachableFacts, usedBlocks := s.surveyUsage(ctx, request.Volume)
+	reachableResponses, usedBlocks := s.surveyUsage(ctx, request.Volume)
 	if err := content.CheckGrowth(request.GrowthBlocks, subtractBlocks(limit, usedBlocks)); err != nil {
 		return nil, err
 	}
 	// Fences that cannot free enough blocks would only delay the growth of other files.
-	if _, free := lowerShares(limit, shares.Blocks, reachableFacts); free < request.GrowthBlocks {
-		return nil, errcode.New(errcode.Unavailable, "shard %d does not answer, and may use the rest of the quota", slices.Index(reachableFacts, nil)+1)
+	if _, free := lowerShares(limit, shares.Blocks, reachableResponses); free < request.GrowthBlocks {
+		return nil, errcode.New(errcode.Unavailable, "shard %d does not answer, and may use the rest of the quota", slices.Index(reachableResponses, nil)+1)
 	}
-	return s.awaitDivision(ctx, request, reachableFacts)
+	return s.awaitDivision(ctx, request, reachableResponses)
 }
 
-// surveyUsage returns the facts of the shards that answer a linearizable read, and nil for the others.
+// surveyUsage returns the responses of the shards that answer a linearizable read, and nil for the others.
 // For those, usedBlocks includes any replica's usage.
-func (s *Server) surveyUsage(ctx context.Context, volume uint64) (reachableFacts []*wire.ShardFacts, usedBlocks uint64) {
+func (s *Server) surveyUsage(ctx context.Context, volume uint64) (reachableResponses []*wire.ShardQueryResponse, usedBlocks uint64) {
 	var staleShards sync.Map
-	reachableFacts, _ = s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{volume}}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardFacts, error) {
-		facts, isStale, err := s.queryRemoteShard(ctx, query)
+	reachableResponses, _ = s.queryAllShards(ctx, &wire.ShardQuery{UsageVolumes: []uint64{volume}}, func(ctx context.Context, query *wire.ShardQuery) (*wire.ShardQueryResponse, error) {
+		response, isStale, err := s.queryRemoteShard(ctx, query)
 		if isStale {
 			staleShards.Store(int(query.Shard), true)
 		}
-		return facts, err
+		return response, err
 	})
-	for index, facts := range reachableFacts {
-		usedBlocks = sumBlocks(usedBlocks, sumBlocks(facts.GetUsedBlocks()...))
+	for index, response := range reachableResponses {
+		usedBlocks = sumBlocks(usedBlocks, sumBlocks(response.GetUsedBlocks()...))
 		if _, isStale := staleShards.Load(index + 1); isStale {
-			reachableFacts[index] = nil
+			reachableResponses[index] = nil
 		}
 	}
-	return reachableFacts, usedBlocks
+	return reachableResponses, usedBlocks
 }
 
-func (s *Server) handleFenceQuotaShare(ctx context.Context, caller rpc.Peer, fence *wire.QuotaFence) (*wire.ShardFacts, error) {
+func (s *Server) handleFenceQuotaShare(ctx context.Context, caller rpc.Peer, fence *wire.QuotaFence) (*wire.ShardQueryResponse, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *Server) handleFenceQuotaShare(ctx context.Context, caller rpc.Peer, fen
 	if err != nil {
 		return nil, err
 	}
-	return proposeCommand[wire.ShardFacts](ctx, target, kindFenceQuotaShare, fence)
+	return proposeCommand[wire.ShardQueryResponse](ctx, target, kindFenceQuotaShare, fence)
 }
 
 // sumBlocks saturates at the largest uint64.

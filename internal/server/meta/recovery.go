@@ -144,7 +144,7 @@ func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey
 	for _, key := range keys {
 		query.InodeKeys = append(query.InodeKeys, key.Encode())
 	}
-	facts, err := l.server.queryShardLinearizably(ctx, query)
+	response, err := l.server.queryShardLinearizably(ctx, query)
 	if err != nil {
 		return err
 	}
@@ -152,16 +152,16 @@ func (l *shardLeader) repairFilePage(ctx context.Context, keys []content.FileKey
 	// This read is linearizable and follows that of the inodes, so it misses only the versions that are lost.
 	err = l.group.Read(ctx, func(reader kv.Reader) error {
 		for index, key := range keys {
-			if !facts.HasInode[index] && isSettled[index] {
+			if !response.HasInode[index] && isSettled[index] {
 				unnamed = append(unnamed, query.InodeKeys[index])
-			} else if content.LacksVersion(reader, key, facts.MinContents[index]) {
+			} else if content.LacksVersion(reader, key, response.MinContents[index]) {
 				incomplete = append(incomplete, query.InodeKeys[index])
 			}
 		}
 		return nil
 	})
-	for index, required := range facts.TrashMarks {
-		if err == nil && facts.HasInode[index] {
+	for index, required := range response.TrashMarks {
+		if err == nil && response.HasInode[index] {
 			err = l.repairTrashMark(ctx, marks[index], required)
 		}
 	}

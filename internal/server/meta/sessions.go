@@ -80,14 +80,14 @@ func (l *shardLeader) settleCreations(ctx context.Context, command *wire.CleanSe
 		keysByShard[shard] = append(keysByShard[shard], file.Encode())
 	}
 	for shard, keys := range keysByShard {
-		facts, err := l.server.queryShard(ctx, &wire.ShardQuery{Shard: shard, Session: command.Session, InodeKeys: keys})
+		response, err := l.server.queryShard(ctx, &wire.ShardQuery{Shard: shard, Session: command.Session, InodeKeys: keys})
 		if err != nil {
 			return err
 		}
 		for index, key := range keys {
-			if facts.HasInode[index] {
+			if response.HasInode[index] {
 				command.Linked = append(command.Linked, key)
-			} else if facts.SessionExpired {
+			} else if response.SessionExpired {
 				command.Unlinked = append(command.Unlinked, key)
 			}
 		}
@@ -100,9 +100,9 @@ func (l *shardLeader) settleCreations(ctx context.Context, command *wire.CleanSe
 func (s *Server) endClonedSessions(ctx context.Context) (bool, error) {
 	command := new(wire.ClusterCommand)
 	// A shard that fails is asked again at the next step.
-	factsByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{ListClonedSessions: true}, s.queryShard)
-	for _, facts := range factsByShard {
-		command.EndSessions = append(command.EndSessions, facts.GetClonedSessions()...)
+	responsesByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{ListClonedSessions: true}, s.queryShard)
+	for _, response := range responsesByShard {
+		command.EndSessions = append(command.EndSessions, response.GetClonedSessions()...)
 	}
 	if len(command.EndSessions) == 0 {
 		return false, nil

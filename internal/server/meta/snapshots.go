@@ -86,9 +86,9 @@ func (l *shardLeader) getFreezeTimeout() time.Duration {
 
 // countSnapshotBlocks sums content.GetSnapshotBlocks over the shards. After an error, the sum lacks some.
 func (s *Server) countSnapshotBlocks(ctx context.Context, volume uint64) (total uint64, err error) {
-	factsByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{SnapshotVolume: &volume}, s.queryShard)
-	for _, facts := range factsByShard {
-		total += facts.GetSnapshotBlocks()
+	responsesByShard, err := s.queryAllShards(ctx, &wire.ShardQuery{SnapshotVolume: &volume}, s.queryShard)
+	for _, response := range responsesByShard {
+		total += response.GetSnapshotBlocks()
 	}
 	return total, err
 }

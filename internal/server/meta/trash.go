@@ -49,9 +49,9 @@ func (s *Server) handleUntrashContents(ctx context.Context, caller rpc.Peer, mar
 
 // countTrashBlocks leaves out the shards that do not answer.
 func (s *Server) countTrashBlocks(ctx context.Context) (blockCount uint64) {
-	factsByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{}, s.queryShard)
-	for _, facts := range factsByShard {
-		blockCount += facts.GetTrashBlocks()
+	responsesByShard, _ := s.queryAllShards(ctx, &wire.ShardQuery{}, s.queryShard)
+	for _, response := range responsesByShard {
+		blockCount += response.GetTrashBlocks()
 	}
 	return blockCount
 }

@@ -45,7 +45,7 @@ func (s *service) openAddedShards(ctx context.Context) error {
 	if err != nil || s.countOpenShards(placementMap) >= shardCount || slices.ContainsFunc(current.Groups, (*wire.Assignment).GetMoving) {
 		return err
 	}
-	var required wire.ShardFacts
+	var required wire.ShardQueryResponse
 	err = s.group.ReadLocal(func(reader kv.Reader) error {
 		required.AccessVersion, required.SessionsVersion = accessVersion.get(reader), sessionsVersion.get(reader)
 		return nil
@@ -69,10 +69,10 @@ func (s *service) openAddedShards(ctx context.Context) error {
 	})
 }
 
-func (s *service) waitForShard(ctx context.Context, shard uint32, required *wire.ShardFacts) error {
+func (s *service) waitForShard(ctx context.Context, shard uint32, required *wire.ShardQueryResponse) error {
 	for ; ; time.Sleep(enforcementPollInterval) {
-		facts, err := routing.Call(ctx, s.config.Router, shard, wire.QueryShard, &wire.ShardQuery{Shard: shard})
-		if err != nil || facts.AccessVersion >= required.AccessVersion && facts.SessionsVersion >= required.SessionsVersion && facts.PlacementEpoch >= required.PlacementEpoch {
+		response, err := routing.Call(ctx, s.config.Router, shard, wire.QueryShard, &wire.ShardQuery{Shard: shard})
+		if err != nil || response.AccessVersion >= required.AccessVersion && response.SessionsVersion >= required.SessionsVersion && response.PlacementEpoch >= required.PlacementEpoch {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func isMuchNearer(roundTrip, otherRoundTrip time.Duration) bool {
 
 // electCandidate gives a new entry a lease of its own, if there is no combiner or that one is much farther.
 func (q *queue) electCandidate(e *entry) {
-	if e.isSolo || q.candidate != nil {
+	if e.isCombiningDisabled || q.candidate != nil {
 		return
 	}
 	if c := q.combiner; c != nil && (c.isDraining || q.needsProbe(e) || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
@@ -68,7 +68,7 @@ func (q *queue) electCandidate(e *entry) {
 	if c := q.combiner; c != nil && len(q.unsealed) > 0 && time.Since(c.termStart) < backlogPeriod {
 		return
 	}
-	q.candidate, e.isSolo = e, true
+	q.candidate, e.isCombiningDisabled = e, true
 }
 
 // electSuccessor makes a waiting client the candidate, so that the others need not submit again.
@@ -142,7 +142,7 @@ func (q *queue) hasCombiner(id uint64) bool { return q.combiner != nil && q.comb
 
 // isCombinable reports whether the current combiner can apply e.
 func (q *queue) isCombinable(e *entry) bool {
-	return !e.isSolo && !e.isConsumed && q.hasCombiner(e.request.Queued.CombinerId)
+	return !e.isCombiningDisabled && !e.isConsumed && q.hasCombiner(e.request.Queued.CombinerId)
 }
 
 // isCombinerDrained reports whether a draining combiner has no more operations to expect.

@@ -19,8 +19,8 @@ type entry struct {
 	submitTime time.Time
 	// hasAccessChanged reports whether the operation's client may have lost the right to write since it sealed the operation.
 	hasAccessChanged func() bool
-	// isSolo is set if only the operation's own client can apply it.
-	isSolo bool
+	// isCombiningDisabled is set if only the operation's own client can apply it.
+	isCombiningDisabled bool
 	// isConsumed is set once the sealed operation was in a batch, because a combiner accepts it only once, or if it
 	// came too late for a draining combiner.
 	isConsumed bool
@@ -40,7 +40,7 @@ func (e *entry) getSlot() slotKey {
 }
 
 func newEntry(request *wire.SubmitRequest) *entry {
-	return &entry{request: request, submitTime: time.Now(), isSolo: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
+	return &entry{request: request, submitTime: time.Now(), isCombiningDisabled: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
 }
 
 func (e *entry) hasOperation(id *wire.OperationID) bool {

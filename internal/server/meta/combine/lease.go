@@ -93,7 +93,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		return nil
 	}
 	first := batch[0]
-	if first.isSolo && first.waiterCount == 0 {
+	if first.isCombiningDisabled && first.waiterCount == 0 {
 		q.removeEntry(first, &wire.SubmitResponse{}, nil)
 		return nil
 	}
@@ -102,12 +102,12 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	if err != nil {
 		return err
 	}
-	if first.isSolo && q.needsProbe(first) {
+	if first.isCombiningDisabled && q.needsProbe(first) {
 		q.requestProbe(first, current.State)
 		return nil
 	}
 	granted := q.startLease(current)
-	if first.isSolo {
+	if first.isCombiningDisabled {
 		if granted.owner = first; q.candidate == first {
 			granted.combinerID = first.request.CandidateId
 		}
@@ -186,7 +186,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 		}
 	}
 	for _, e := range ended.batch {
-		e.isConsumed, e.isSolo = true, result != leaseFailed
+		e.isConsumed, e.isCombiningDisabled = true, result != leaseFailed
 	}
 	// takeBatch clears the elements of waiting, so it must not share the array of committedLease.
 	q.waiting = slices.Concat(ended.batch, q.waiting)

@@ -131,7 +131,7 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 
 // deferIfUnsealed adds an entry to q.unsealed unless the combiner or its own client can apply it.
 func (q *queue) deferIfUnsealed(e *entry) bool {
-	if e.isSolo || q.isCombinable(e) {
+	if e.isCombiningDisabled || q.isCombinable(e) {
 		return false
 	}
 	q.unsealed = append(q.unsealed, e)
@@ -200,15 +200,15 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		e := q.waiting[0]
 		if e.request.ExpectsNoFreeze && q.coordinator.shard.GetFreezeCount(reader, q.key) != 0 {
-			e.isSolo = true // Only its client can check the path again.
+			e.isCombiningDisabled = true // Only its client can check the path again.
 		}
 		if version := e.request.AttributeVersion; version != 0 && version < getModeVersion() {
-			e.isSolo = true // Only its client can check the mode again.
+			e.isCombiningDisabled = true // Only its client can check the mode again.
 		}
 		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
 			continue
 		}
-		if !e.isSolo && e.hasAccessChanged() {
+		if !e.isCombiningDisabled && e.hasAccessChanged() {
 			if e.isAwaited() {
 				q.expectResubmission(e)
 			}
@@ -216,7 +216,7 @@ func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
 			continue
 		}
 		size += e.getSize()
-		if len(batch) > 0 && (e.isSolo || batch[0].isSolo || len(batch) == operationLimit || size > q.combiner.batchByteLimit) {
+		if len(batch) > 0 && (e.isCombiningDisabled || batch[0].isCombiningDisabled || len(batch) == operationLimit || size > q.combiner.batchByteLimit) {
 			break
 		}
 		batch = append(batch, e)

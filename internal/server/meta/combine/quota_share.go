@@ -76,7 +76,7 @@ func (q *queue) prioritizeNonGrowingEntries(held *lease) (hasEndedLease bool) {
 	var prioritized []*entry
 	for _, e := range q.entries {
 		if isNonGrowing(e) {
-			e.isSolo, prioritized = true, append(prioritized, e)
+			e.isCombiningDisabled, prioritized = true, append(prioritized, e)
 		}
 	}
 	if len(prioritized) == 0 {

@@ -105,9 +105,9 @@ func getMinShareVersion(reader kv.Reader, volume uint64) uint64 {
 }
 
 // FenceQuotaShare raises a volume's fence, and returns its usage.
-func (b *Batch) FenceQuotaShare(fence *wire.QuotaFence) (*wire.ShardFacts, error) {
+func (b *Batch) FenceQuotaShare(fence *wire.QuotaFence) (*wire.ShardQueryResponse, error) {
 	if fence.MinVersion > getMinShareVersion(b.tx, fence.Volume) {
 		b.tx.Set(makeIntegerKey(prefixQuotaFence, fence.Volume), binary.BigEndian.AppendUint64(nil, fence.MinVersion))
 	}
-	return &wire.ShardFacts{UsedBlocks: []uint64{GetUsedBlocks(b.tx, format.VolumeID(fence.Volume))}}, nil
+	return &wire.ShardQueryResponse{UsedBlocks: []uint64{GetUsedBlocks(b.tx, format.VolumeID(fence.Volume))}}, nil
 }
