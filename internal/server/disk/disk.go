@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"syscall"
@@ -39,7 +40,7 @@ func WriteFile(fileSystem vfs.FS, directory, name string, content []byte) error 
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.Write(bytes.Clone(content)) // vfs.File.Write may modify its argument.
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -21,3 +21,24 @@ func TestFileInNewDirectorySurvivesCrash(t *testing.T) {
 		require.Equal(t, expected, string(actual))
 	}
 }
+
+// scramblingFS modifies the argument of Write, as vfs.File allows, and as vfs.MemFS does under the race detector.
+type scramblingFS struct{ vfs.FS }
+
+type scramblingFile struct{ vfs.File }
+
+func (f scramblingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	return scramblingFile{file}, err
+}
+
+func (f scramblingFile) Write(data []byte) (int, error) {
+	defer clear(data)
+	return f.File.Write(data)
+}
+
+func TestWriteFileDoesNotModifyContent(t *testing.T) {
+	content := []byte("content")
+	require.NoError(t, WriteFile(scramblingFS{vfs.NewMem()}, "/", "file", content))
+	require.Equal(t, "content", string(content))
+}
