@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -93,6 +95,17 @@ func TestOldDriveLosesItsGarbageAndSuppliesOnlyCopy(t *testing.T) {
 	})
 }
 
+// gatedNetwork dials only once opened is closed.
+type gatedNetwork struct {
+	rpc.Network
+	opened <-chan struct{}
+}
+
+func (n gatedNetwork) Dial(ctx context.Context, address string) (rpc.Conn, error) {
+	<-n.opened
+	return n.Network.Dial(ctx, address)
+}
+
 func TestAddedDrivesAreFilledWithoutPeers(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
 		w := c.newWorkload(1)
@@ -103,9 +116,16 @@ func TestAddedDrivesAreFilledWithoutPeers(t *testing.T) {
 		c.storageConfig.Directories = []string{"/storage", "/b", "/c", "/d"}
 		c.storageConfig.RepairBytesPerSecond = 16 << 10
 		for range 4 {
-			c.startServer("s0", c.crashServer("s0"))
-			// Without the limiter's burst, the next crash interrupts the moves.
-			require.True(c, c.servers["s0"].fetchRate.AllowN(time.Now(), maxFragmentSize))
+			// Without the limiter's burst, the next crash interrupts the moves. They start after the first heartbeat.
+			disk := c.crashServer("s0")
+			config, isBurstUsed := c.getServerConfig("s0", disk), make(chan struct{})
+			config.Network = gatedNetwork{config.Network, isBurstUsed}
+			server, err := Start(config)
+			require.NoError(c, err)
+			c.servers["s0"], c.disks["s0"] = server, disk
+			hadBurst := server.fetchRate.AllowN(time.Now(), maxFragmentSize)
+			close(isBurstUsed)
+			require.True(c, hadBurst)
 			time.Sleep(5 * time.Second)
 		}
 		c.waitForGroupCounts(2, 2, 2, 2)
