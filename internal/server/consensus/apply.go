@@ -13,30 +13,41 @@ import (
 	"github.com/blindfs/blindfs/internal/server/mutation"
 )
 
-// runApply is the only writer of the group's store and of appliedIndex.
-func (g *Group) runApply() {
+// applier applies a group's committed entries and installs its snapshots.
+type applier struct {
+	group        *Group
+	stateMachine StateMachine
+	committed    signal // wakes run
+	chunks       chan receivedChunk
+	// prefetch belongs to run.
+	prefetch prefetchState
+}
+
+// run is the only writer of the group's store and of appliedIndex.
+func (a *applier) run() {
+	g := a.group
 	receiver := snapshotReceiver{group: g}
 	defer receiver.abort()
 	for {
 		select {
-		case <-g.committed:
-			for entry := g.getNextCommittedEntry(); entry != nil; entry = g.getNextCommittedEntry() {
-				g.prefetchFrom(entry.GetIndex())
-				if err := g.applyEntry(entry); err != nil {
+		case <-a.committed:
+			for entry := a.getNextCommittedEntry(); entry != nil; entry = a.getNextCommittedEntry() {
+				a.prefetchFrom(entry.GetIndex())
+				if err := a.applyEntry(entry); err != nil {
 					g.node.fail(fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.index, err))
 					return
 				}
 			}
 			receiver.abortIfObsolete()
-		case <-g.topologyChanged:
-			if err := g.followTopology(); err != nil {
+		case <-g.replica.topologyChanged:
+			if err := g.replica.followTopology(); err != nil {
 				g.node.fail(fmt.Errorf("delete the replica of group %d: %w", g.index, err))
 				return
 			}
-			if !g.isHeld.Load() {
+			if !g.replica.isHeld.Load() {
 				receiver.abort()
 			}
-		case chunk := <-g.chunks:
+		case chunk := <-a.chunks:
 			chunk.reply(receiver.addChunk(chunk))
 		case <-g.node.ctx.Done():
 			return
@@ -44,7 +55,8 @@ func (g *Group) runApply() {
 	}
 }
 
-func (g *Group) getNextCommittedEntry() *raftpb.Entry {
+func (a *applier) getNextCommittedEntry() *raftpb.Entry {
+	g := a.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isStopped || g.appliedIndex == g.commitIndex {
@@ -68,27 +80,29 @@ func (g *Group) ListUnappliedCommands() (commands [][]byte) {
 	return commands
 }
 
-func (g *Group) isApplyQueueFull() bool {
+func (a *applier) isQueueFull() bool {
+	g := a.group
 	return g.log.measureBytes(g.appliedIndex, g.commitIndex) >= maxBacklogBytes
 }
 
-func (g *Group) applyEntry(entry *raftpb.Entry) error {
+func (a *applier) applyEntry(entry *raftpb.Entry) error {
+	g := a.group
 	at := position{term: entry.GetTerm(), index: entry.GetIndex()}
 	var batch wire.CommandBatch
 	if err := batch.UnmarshalVTUnsafe(entry.Data); err != nil {
 		return errcode.New(errcode.Corrupt, "decode the command batch: %v", err)
 	}
 	results := make([]any, len(batch.Commands))
-	g.prefetch.commandCount += len(batch.Commands)
+	a.prefetch.commandCount += len(batch.Commands)
 	var controlResult any = at.index
 	_, previousTerm := g.store.Applied()
 	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
 		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}
-		if recoverer, ok := g.stateMachine.(Recoverer); ok && applied.GetRecoveryNumber() > getRecoveryNumber(previousTerm) {
+		if recoverer, ok := a.stateMachine.(Recoverer); ok && applied.GetRecoveryNumber() > getRecoveryNumber(previousTerm) {
 			recoverer.Recover(tx, applied)
 		}
 		if len(batch.Commands) > 0 {
-			g.applyCommands(tx, applied, batch.Commands, results)
+			a.applyCommands(tx, applied, batch.Commands, results)
 		}
 		switch recorded, err := mutation.FindResult(tx, batch.MutationId); {
 		case err != nil:
@@ -106,7 +120,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		}
 	})
 	if err == nil && (batch.Replacement != nil || batch.Configuration != nil || batch.Topology != nil) {
-		err = g.loadStoredConfiguration()
+		err = g.configurator.loadStoredConfiguration()
 	}
 	if err != nil {
 		return err
@@ -122,9 +136,9 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		return nil
 	}
 	g.appliedIndex = at.index
-	callbacks := g.takeCallbacks(at)
-	g.releaseReads()
-	g.startLeaderTerm(at.term)
+	callbacks := g.proposer.takeCallbacks(at)
+	g.reads.releaseReads()
+	g.leaderTerm.start(at.term)
 	g.unlock()
 	for index, done := range callbacks {
 		done(results[index], nil)

@@ -20,18 +20,22 @@ const minSnapshotSegments = 16
 
 var errSnapshotNeeded = errors.New("the peer needs a snapshot")
 
-// startCatchUp serves Raft's request for a snapshot. It brings the voter or learner id up to the in-memory
+// catchUpSender sends a peer what the in-memory log no longer has.
+type catchUpSender struct{ group *Group }
+
+// start serves Raft's request for a snapshot. It brings the voter or learner id up to the in-memory
 // log, with archived entries if it can, and reports the outcome.
-func (g *Group) startCatchUp(id uint64) {
-	to, term := g.findFollower(id), g.term
+func (c *catchUpSender) start(id uint64) {
+	g := c.group
+	to, term := g.replicator.findFollower(id), g.term
 	if to == nil {
 		return
 	}
 	g.node.goroutines.Go(func() {
-		err := g.sendArchivedEntries(to.peer, id, term)
+		err := c.sendArchivedEntries(to.peer, id, term)
 		if errors.Is(err, errSnapshotNeeded) {
 			g.logger.Info("sending a snapshot", "peer", to.name, "cause", err)
-			err = g.sendSnapshot(to.peer, term, func() error { return g.checkLeaderOf(id, term) })
+			err = c.sendSnapshot(to.peer, term, func() error { return c.checkLeaderOf(id, term) })
 		}
 		status := raft.SnapshotFinish
 		if err != nil {
@@ -50,7 +54,8 @@ func (g *Group) startCatchUp(id uint64) {
 // sendArchivedEntries sends ordinary appends, so the peer needs no support for it, and Raft reads no disk
 // under the group's lock. A peer drops appends while its apply queue is full, so each round starts from
 // the commit index that it reports.
-func (g *Group) sendArchivedEntries(to *peer, id, term uint64) error {
+func (c *catchUpSender) sendArchivedEntries(to *peer, id, term uint64) error {
+	g := c.group
 	if g.node.archive.isSuspended.Load() {
 		return fmt.Errorf("%w: the log archive is suspended", errSnapshotNeeded)
 	}
@@ -59,7 +64,7 @@ func (g *Group) sendArchivedEntries(to *peer, id, term uint64) error {
 	var sent logarchive.Range
 	chunkCount, progressTime := 1, time.Now()
 	for {
-		reportedIndex, err := g.fetchCommitIndex(to)
+		reportedIndex, err := c.fetchCommitIndex(to)
 		if err != nil {
 			return err
 		}
@@ -83,16 +88,17 @@ func (g *Group) sendArchivedEntries(to *peer, id, term uint64) error {
 				return err
 			}
 		}
-		if sent, err = g.sendRuns(stream, id, term, commitIndex, chunkCount); err != nil {
+		if sent, err = c.sendRuns(stream, id, term, commitIndex, chunkCount); err != nil {
 			return err
 		}
 	}
 }
 
 // sendRuns sends at most maxCount archived runs with the entries above index, and returns their range.
-func (g *Group) sendRuns(stream *chunkStream[wire.RaftBatch, wire.Empty], id, term, index uint64, maxCount int) (sent logarchive.Range, err error) {
+func (c *catchUpSender) sendRuns(stream *chunkStream[wire.RaftBatch, wire.Empty], id, term, index uint64, maxCount int) (sent logarchive.Range, err error) {
+	g := c.group
 	for ; maxCount > 0 && g.checkLocked(func() bool { return index < g.log.getBaseIndex() }); maxCount-- {
-		run, err := g.readArchivedRun(index)
+		run, err := c.readArchivedRun(index)
 		if err != nil {
 			return sent, fmt.Errorf("%w: %w", errSnapshotNeeded, err)
 		}
@@ -100,7 +106,7 @@ func (g *Group) sendRuns(stream *chunkStream[wire.RaftBatch, wire.Empty], id, te
 		if len(run.Entries) > 0 && getRecoveryNumber(run.Entries[len(run.Entries)-1].Term) < getRecoveryNumber(term) {
 			return sent, fmt.Errorf("%w: the archived entries after %d predate a recovery", errSnapshotNeeded, index)
 		}
-		if err := g.checkLeaderOf(id, term); err != nil {
+		if err := c.checkLeaderOf(id, term); err != nil {
 			return sent, err
 		}
 		run.Type, run.From, run.To, run.Term = int32(raftpb.MsgApp), g.node.self.id, id, term
@@ -116,7 +122,8 @@ func (g *Group) sendRuns(stream *chunkStream[wire.RaftBatch, wire.Empty], id, te
 }
 
 // readArchivedRun returns the first archived entries above index, unless a snapshot is smaller than all of those.
-func (g *Group) readArchivedRun(index uint64) (*wire.RaftMessage, error) {
+func (c *catchUpSender) readArchivedRun(index uint64) (*wire.RaftMessage, error) {
+	g := c.group
 	data, remainingBytes, err := g.node.archive.ReadRun(g.index, index)
 	if err != nil {
 		return nil, err
@@ -137,7 +144,8 @@ func (g *Group) readArchivedRun(index uint64) (*wire.RaftMessage, error) {
 	return run, nil
 }
 
-func (g *Group) fetchCommitIndex(p *peer) (uint64, error) {
+func (c *catchUpSender) fetchCommitIndex(p *peer) (uint64, error) {
+	g := c.group
 	ctx, cancel := context.WithTimeout(g.node.ctx, chunkTimeout)
 	defer cancel()
 	status, err := wire.GetConsensusStatus.Call(ctx, g.node.config.Pool, p.getAddress(), &wire.Empty{})

@@ -37,7 +37,9 @@ type configuration struct {
 	assignment *wire.Assignment
 }
 
-type configurationState struct {
+// configurator follows the configurations in a group's log, and on a leader proposes the next one.
+type configurator struct {
+	group *Group
 	// appliedConfiguration is the store's, baseConfiguration precedes the unapplied entries, and lastConfiguration is in effect.
 	appliedConfiguration, baseConfiguration, lastConfiguration configuration
 	// raftMembers has the member IDs in Raft's configuration, and whether each votes. It was built from raftView.
@@ -74,13 +76,14 @@ func decodeConfiguration(data []byte) *wire.GroupConfiguration {
 }
 
 // adoptConfiguration also adopts its topology, which is committed even if the configuration is not.
-func (g *Group) adoptConfiguration(index uint64, decoded *wire.GroupConfiguration) configuration {
-	g.node.adoptTopology(decoded.GetTopology())
-	return configuration{index: index, voters: decoded.GetVoters(), assignment: getAssignment(decoded.GetTopology(), g.index)}
+func (c *configurator) adoptConfiguration(index uint64, decoded *wire.GroupConfiguration) configuration {
+	c.group.node.adoptTopology(decoded.GetTopology())
+	return configuration{index: index, voters: decoded.GetVoters(), assignment: getAssignment(decoded.GetTopology(), c.group.index)}
 }
 
 // loadStoredConfiguration reads what this package keeps in the store. The apply goroutine calls it, with the group unlocked.
-func (g *Group) loadStoredConfiguration() error {
+func (c *configurator) loadStoredConfiguration() error {
+	g := c.group
 	var decoded *wire.GroupConfiguration
 	err := g.store.View(func(reader kv.Reader) error {
 		decoded = wire.DecodeStored[wire.GroupConfiguration](reader.Get([]byte(configurationKey)))
@@ -90,39 +93,41 @@ func (g *Group) loadStoredConfiguration() error {
 	if index, _ := g.store.Applied(); decoded != nil {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.baseConfiguration, g.appliedConfiguration = g.appliedConfiguration, g.adoptConfiguration(index, decoded)
-		g.raftView = nil
+		c.baseConfiguration, c.appliedConfiguration = c.appliedConfiguration, c.adoptConfiguration(index, decoded)
+		c.raftView = nil
 	}
 	return err
 }
 
-func (g *Group) findLastConfiguration() {
+func (c *configurator) findLastConfiguration() {
+	g := c.group
 	// While a snapshot is being installed, the store is ahead of the log.
-	if g.appliedConfiguration.index <= g.commitIndex {
-		g.baseConfiguration = g.appliedConfiguration
+	if c.appliedConfiguration.index <= g.commitIndex {
+		c.baseConfiguration = c.appliedConfiguration
 	}
-	g.lastConfiguration = g.baseConfiguration
+	c.lastConfiguration = c.baseConfiguration
 	for index := g.log.getLastIndex(); index > g.appliedIndex; index-- {
 		if decoded := decodeConfiguration(g.log.getSlot(index).entry.Data); decoded != nil {
-			g.lastConfiguration = g.adoptConfiguration(index, decoded)
+			c.lastConfiguration = c.adoptConfiguration(index, decoded)
 			return
 		}
 	}
 }
 
 // observeEntries follows the configuration after entries were put into the log, perhaps in place of others.
-func (g *Group) observeEntries(entries []*raftpb.Entry) {
+func (c *configurator) observeEntries(entries []*raftpb.Entry) {
 	if slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
-		return entry.GetIndex() <= g.lastConfiguration.index || decodeConfiguration(entry.Data) != nil
+		return entry.GetIndex() <= c.lastConfiguration.index || decodeConfiguration(entry.Data) != nil
 	}) {
-		g.findLastConfiguration()
-		g.reconfigureRaft()
-		g.triedSuccessors = nil
+		c.findLastConfiguration()
+		c.reconfigureRaft()
+		c.triedSuccessors = nil
 	}
 }
 
 // resolveVoters returns the voters of a log whose last configuration has the given ones.
-func (g *Group) resolveVoters(voters []string) []string {
+func (c *configurator) resolveVoters(voters []string) []string {
+	g := c.group
 	if len(voters) > 0 {
 		return voters
 	}
@@ -133,82 +138,85 @@ func (g *Group) resolveVoters(voters []string) []string {
 }
 
 // computeRaftMembers sets raftMembers. The other holders, and in group 0 all others, are learners.
-func (g *Group) computeRaftMembers() {
-	g.raftView, g.raftMembers = g.node.getView(), map[uint64]bool{}
-	voters, learners := g.resolveVoters(g.lastConfiguration.voters), topology.ListHolders(getAssignment(g.raftView.Topology, g.index))
+func (c *configurator) computeRaftMembers() {
+	g := c.group
+	c.raftView, c.raftMembers = g.node.getView(), map[uint64]bool{}
+	voters, learners := c.resolveVoters(c.lastConfiguration.voters), topology.ListHolders(getAssignment(c.raftView.Topology, g.index))
 	if g.index == 0 {
-		learners = listNames(g.raftView.members)
+		learners = listNames(c.raftView.members)
 	}
 	// A voter must not get its own removal before that is committed: it could then neither campaign nor vote for a
 	// shorter log, and the others may need its vote.
-	learners = topology.Exclude(learners, g.resolveVoters(g.appliedConfiguration.voters)...)
+	learners = topology.Exclude(learners, c.resolveVoters(c.appliedConfiguration.voters)...)
 	for _, name := range slices.Concat(voters, learners) {
-		g.raftMembers[g.node.getMemberID(name)] = slices.Contains(voters, name)
+		c.raftMembers[g.node.getMemberID(name)] = slices.Contains(voters, name)
 	}
-	g.voterCount = len(voters)
-	g.addFollowers()
+	c.voterCount = len(voters)
+	g.replicator.addFollowers()
 }
 
 // reconfigureRaft brings Raft in line with the last configuration and the newest topology.
-func (g *Group) reconfigureRaft() {
-	previous := g.raftMembers
-	g.computeRaftMembers()
-	for id, isVoter := range g.raftMembers { // Additions come first, because Raft needs a voter at all times.
+func (c *configurator) reconfigureRaft() {
+	previous := c.raftMembers
+	c.computeRaftMembers()
+	for id, isVoter := range c.raftMembers { // Additions come first, because Raft needs a voter at all times.
 		if isVoter && !previous[id] {
-			g.changeRaftMember(raftpb.ConfChangeAddNode, id)
+			c.changeRaftMember(raftpb.ConfChangeAddNode, id)
 		}
 	}
-	for id, isVoter := range g.raftMembers {
+	for id, isVoter := range c.raftMembers {
 		if wasVoter, wasMember := previous[id]; !isVoter && (wasVoter || !wasMember) {
-			g.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
+			c.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
 		}
 	}
 	for id := range previous {
-		if _, isMember := g.raftMembers[id]; !isMember {
-			g.changeRaftMember(raftpb.ConfChangeRemoveNode, id)
+		if _, isMember := c.raftMembers[id]; !isMember {
+			c.changeRaftMember(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
 }
 
-func (g *Group) changeRaftMember(change raftpb.ConfChangeType, id uint64) {
-	g.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
+func (c *configurator) changeRaftMember(change raftpb.ConfChangeType, id uint64) {
+	c.group.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
 }
 
-// tickConfiguration follows the topology and, on a leader, takes the next step of a move. Raft's output must have
+// tick follows the topology and, on a leader, takes the next step of a move. Raft's output must have
 // been drained.
-func (g *Group) tickConfiguration() {
-	if g.raftView != g.node.getView() {
-		g.reconfigureRaft()
+func (c *configurator) tick() {
+	g := c.group
+	if c.raftView != g.node.getView() {
+		c.reconfigureRaft()
 	}
-	assignment, last := getAssignment(g.raftView.Topology, g.index), g.lastConfiguration
-	if g.leaderTerm == nil || last.index > g.appliedIndex {
+	assignment, last := getAssignment(c.raftView.Topology, g.index), c.lastConfiguration
+	if g.leaderTerm.ctx == nil || last.index > g.appliedIndex {
 		return
 	}
-	voters := g.resolveVoters(last.voters)
+	voters := c.resolveVoters(last.voters)
 	if last.assignment.GetVersion() == assignment.Version {
 		if !assignment.Moving {
 			return
 		}
-		if voters = g.selectNextVoters(voters, assignment.Servers); voters == nil {
+		if voters = c.selectNextVoters(voters, assignment.Servers); voters == nil {
 			return
 		}
 	}
-	if g.proposeEntry(&wire.CommandBatch{Configuration: &wire.GroupConfiguration{Voters: voters, Topology: g.raftView.stored}}, nil) {
+	if g.proposer.proposeEntry(&wire.CommandBatch{Configuration: &wire.GroupConfiguration{Voters: voters, Topology: c.raftView.stored}}, nil) {
 		g.logger.Info("proposed a configuration", "voters", voters, "assignment_version", assignment.Version)
 		g.drainRaft()
 	}
 }
 
 // selectNextVoters returns voters one step closer to servers, or nil if no such step is due.
-func (g *Group) selectNextVoters(voters, servers []string) []string {
+func (c *configurator) selectNextVoters(voters, servers []string) []string {
+	g := c.group
 	if missing := topology.Exclude(servers, voters...); len(missing) > 0 {
-		if index := slices.IndexFunc(missing, g.isUpToDate); index >= 0 {
+		if index := slices.IndexFunc(missing, c.isUpToDate); index >= 0 {
 			return append(slices.Clone(voters), missing[index])
 		}
 		return nil
 	}
 	self := g.node.self.name
-	isSilent := func(name string) bool { return name != self && !g.isResponding(g.node.getMemberID(name)) }
+	isSilent := func(name string) bool { return name != self && !g.replicator.isResponding(g.node.getMemberID(name)) }
 	leaving := topology.Exclude(voters, servers...)
 	for _, name := range topology.Exclude(leaving, self) {
 		remaining := topology.Exclude(voters, name)
@@ -216,22 +224,23 @@ func (g *Group) selectNextVoters(voters, servers []string) []string {
 			return remaining
 		}
 	}
-	canLead := func(name string) bool { return g.isUpToDate(name) && g.canLead(g.node.getMemberID(name)) }
-	if !slices.ContainsFunc(servers, canLead) || !slices.Contains(leaving, self) || g.tickCount < g.nextHandoverTick {
+	canLead := func(name string) bool { return c.isUpToDate(name) && g.transfer.canLead(g.node.getMemberID(name)) }
+	if !slices.ContainsFunc(servers, canLead) || !slices.Contains(leaving, self) || g.tickCount < c.nextHandoverTick {
 		return nil
 	}
-	if !slices.ContainsFunc(topology.Exclude(servers, g.triedSuccessors...), canLead) {
-		g.triedSuccessors = nil
+	if !slices.ContainsFunc(topology.Exclude(servers, c.triedSuccessors...), canLead) {
+		c.triedSuccessors = nil
 	}
-	untried := topology.Exclude(servers, g.triedSuccessors...)
+	untried := topology.Exclude(servers, c.triedSuccessors...)
 	successor := untried[slices.IndexFunc(untried, canLead)]
-	g.nextHandoverTick, g.triedSuccessors = g.tickCount+rebalanceTicks, append(g.triedSuccessors, successor)
+	c.nextHandoverTick, c.triedSuccessors = g.tickCount+rebalanceTicks, append(c.triedSuccessors, successor)
 	g.raft.TransferLeader(g.node.getMemberID(successor))
 	return nil
 }
 
 // isUpToDate reports whether a member has rejoined, and has synced the last configuration and what was committed recently.
-func (g *Group) isUpToDate(name string) bool {
+func (c *configurator) isUpToDate(name string) bool {
+	g := c.group
 	id := g.node.getMemberID(name)
-	return g.isResponding(id) && g.raft.Status().Progress[id].Match >= max(g.lastConfiguration.index, g.commitSamples[1])
+	return g.replicator.isResponding(id) && g.raft.Status().Progress[id].Match >= max(c.lastConfiguration.index, g.health.commitSamples[1])
 }

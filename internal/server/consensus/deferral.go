@@ -1,5 +1,8 @@
 package consensus
 
+// A replica batches the messages that no request waits for: those to the followers beyond a quorum,
+// and those that only announce a commit index. To Raft this is a slower network, so safety does not depend on it.
+
 import (
 	"slices"
 	"time"
@@ -14,17 +17,9 @@ import (
 // follower of the quorum stalls. See journal/metadata-speed.md.
 const deferralInterval = 4 * time.Millisecond
 
-// deferralState batches the messages that no request waits for: those to the followers beyond a quorum,
-// and those that only announce a commit index. To Raft this is a slower network, so safety does not depend on it.
-type deferralState struct {
-	// followers is ordered by the last acknowledgement that helped to commit an entry. As many as half
-	// of the voters form a quorum with the leader.
-	followers []*follower
-}
-
 // sendOrDefer queues m for a peer, with the deferred messages before it, unless m can wait too.
-func (g *Group) sendOrDefer(f *follower, m *wire.RaftMessage) {
-	isInQuorum := slices.Index(g.followers, f) < g.voterCount/2
+func (r *replicator) sendOrDefer(f *follower, m *wire.RaftMessage) {
+	isInQuorum := slices.Index(r.followers, f) < r.group.configurator.voterCount/2
 	switch getType(m) {
 	case raftpb.MsgApp:
 		f.deferAppend(m)
@@ -46,7 +41,7 @@ func (g *Group) sendOrDefer(f *follower, m *wire.RaftMessage) {
 		f.enqueue(m)
 		return
 	}
-	g.node.messageDeferred.notify()
+	r.group.node.messageDeferred.notify()
 }
 
 // deferAppend merges m into the deferred append if it continues it, and otherwise sends that one.
@@ -73,23 +68,23 @@ func (f *follower) sendDeferred() {
 }
 
 // promoteFollower moves a peer into the quorum, instead of the one that has helped least recently.
-func (g *Group) promoteFollower(promoted *follower) {
-	copy(g.followers[1:], g.followers[:slices.Index(g.followers, promoted)])
-	g.followers[0] = promoted
+func (r *replicator) promoteFollower(promoted *follower) {
+	copy(r.followers[1:], r.followers[:slices.Index(r.followers, promoted)])
+	r.followers[0] = promoted
 }
 
 // demoteSilentFollowers covers a group with reads only, which has no acknowledgements to order by.
 // It demotes those that do not vote too.
-func (g *Group) demoteSilentFollowers() {
+func (r *replicator) demoteSilentFollowers() {
 	var silent []*follower
-	g.followers = slices.DeleteFunc(g.followers, func(f *follower) bool {
-		isSilent := !f.isVoter || g.tickCount-f.contact.tickCount > 2*heartbeatTicks
+	r.followers = slices.DeleteFunc(r.followers, func(f *follower) bool {
+		isSilent := !f.isVoter || r.group.tickCount-f.contact.tickCount > 2*heartbeatTicks
 		if isSilent {
 			silent = append(silent, f)
 		}
 		return isSilent
 	})
-	g.followers = append(g.followers, silent...)
+	r.followers = append(r.followers, silent...)
 }
 
 func (n *Node) runDeferredSends() {
@@ -103,11 +98,11 @@ func (n *Node) runDeferredSends() {
 			return
 		}
 		for _, g := range n.getGroups() {
-			if !g.isHeld.Load() {
+			if !g.replica.isHeld.Load() {
 				continue
 			}
 			g.mutex.Lock()
-			for _, f := range g.followers {
+			for _, f := range g.replicator.followers {
 				f.sendDeferred()
 			}
 			g.mutex.Unlock()

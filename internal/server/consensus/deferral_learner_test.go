@@ -20,11 +20,11 @@ func TestHeartbeatForStaleLearnerDoesNotReplaceThatForVoter(t *testing.T) {
 		c.commit("X")
 
 		require.True(t, leaderGroup.lock())
-		leaderGroup.setLearner(leaderGroup.node.findMember(follower.name), staleLearnerID)
+		leaderGroup.rejoiner.setLearner(leaderGroup.node.findMember(follower.name), staleLearnerID)
 		floor := leaderGroup.log.getLastPosition()
 		leaderGroup.unlock()
 		require.True(t, followerGroup.lock())
-		followerGroup.voteFloor = floor
+		followerGroup.rejoiner.voteFloor = floor
 		followerGroup.unlock()
 
 		c.commit("Y")

@@ -18,8 +18,9 @@ const (
 	maxDeferredMessages   = 4096
 )
 
-// writeState tracks a group's records on their way to the disk.
-type writeState struct {
+// logWriter tracks a group's records on their way to the disk.
+type logWriter struct {
+	group                    *Group
 	writtenTerm, writtenVote uint64
 	pendingWrites            []pendingWrite
 	pendingWriteBytes        int
@@ -46,7 +47,7 @@ func (n *Node) openLog() (err error) {
 		PreallocationBytes: n.getLogReserveBytes(),
 		OnBatchDone:        n.flushPeers,
 		// Append must never block, because it is called with a group locked and from the log's own
-		// callbacks. Each group bounds its share instead; see isWriteQueueFull.
+		// callbacks. Each group bounds its share instead; see logWriter.isQueueFull.
 		MaxPendingBytes: math.MaxInt32,
 	})
 	if err != nil {
@@ -60,16 +61,17 @@ func (n *Node) openLog() (err error) {
 		if record.Group >= topology.MaxGroupCount {
 			return errcode.New(errcode.Corrupt, "the Raft log has group %d, expected one below %d", record.Group, topology.MaxGroupCount)
 		}
-		n.Group(record.Group).replayRecord(&record)
+		n.Group(record.Group).writer.replayRecord(&record)
 		return nil
 	})
 }
 
 // replayRecord treats a record like an append from a leader, except that an unknown predecessor
 // restarts the log: the predecessor was then truncated from the disk, or came in a snapshot.
-func (g *Group) replayRecord(record *wire.RaftLogRecord) {
+func (w *logWriter) replayRecord(record *wire.RaftLogRecord) {
+	g := w.group
 	g.term, g.vote = record.Term, record.Vote
-	g.writtenTerm, g.writtenVote = record.Term, record.Vote
+	w.writtenTerm, w.writtenVote = record.Term, record.Vote
 	entry := record.Entry
 	if entry == nil {
 		return
@@ -97,24 +99,25 @@ func (g *Group) checkStoreAgainstLog() error {
 	if loss == nil || len(g.node.membership.founders) == 1 {
 		return loss
 	}
-	if g.isAssigned() { // The log outlasts a deleted replica.
+	if g.replica.isAssigned() { // The log outlasts a deleted replica.
 		g.logger.Warn("the disk counts as empty", "cause", loss)
 	}
-	g.isEmpty = true
+	g.rejoiner.isEmpty = true
 	return nil
 }
 
 // writeRecords starts writing entries, which are in the in-memory log, and any new term or vote.
-func (g *Group) writeRecords(entries []*raftpb.Entry) {
+func (w *logWriter) writeRecords(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		g.writeRecord(entry)
+		w.writeRecord(entry)
 	}
-	if g.term != g.writtenTerm || g.vote != g.writtenVote {
-		g.writeRecord(nil)
+	if w.group.term != w.writtenTerm || w.group.vote != w.writtenVote {
+		w.writeRecord(nil)
 	}
 }
 
-func (g *Group) writeRecord(entry *raftpb.Entry) {
+func (w *logWriter) writeRecord(entry *raftpb.Entry) {
+	g := w.group
 	record := wire.RaftLogRecord{Group: g.index, Term: g.term, Vote: g.vote}
 	if entry != nil {
 		record.Entry, record.PreviousTerm = encodeEntry(entry), g.log.getPosition(entry.GetIndex()-1).term
@@ -123,21 +126,22 @@ func (g *Group) writeRecord(entry *raftpb.Entry) {
 	if size == 0 {
 		return // group 0 has no state yet
 	}
-	g.writtenTerm, g.writtenVote = g.term, g.vote
+	w.writtenTerm, w.writtenVote = g.term, g.vote
 	// A write that fails stays pending, and so holds back every later acknowledgement.
-	g.pendingWrites = append(g.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
-	g.pendingWriteBytes += size
-	g.recordBuffer = slices.Grow(g.recordBuffer[:0], size)[:size]
-	_, err := record.MarshalToSizedBufferVT(g.recordBuffer)
+	w.pendingWrites = append(w.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
+	w.pendingWriteBytes += size
+	w.recordBuffer = slices.Grow(w.recordBuffer[:0], size)[:size]
+	_, err := record.MarshalToSizedBufferVT(w.recordBuffer)
 	if err == nil {
-		_, err = g.node.log.Append(g.finishWrite, g.recordBuffer)
+		_, err = g.node.log.Append(w.finishWrite, w.recordBuffer)
 	}
 	if err != nil {
 		g.node.fail(fmt.Errorf("append to the Raft log: %w", err))
 	}
 }
 
-func (g *Group) finishWrite(at segmentlog.Position, err error) {
+func (w *logWriter) finishWrite(at segmentlog.Position, err error) {
+	g := w.group
 	if err != nil {
 		g.node.fail(fmt.Errorf("sync the Raft log: %w", err))
 		return
@@ -146,42 +150,42 @@ func (g *Group) finishWrite(at segmentlog.Position, err error) {
 		return
 	}
 	defer g.unlockWithoutFlush() // the log flushes after the last callback of a sync
-	g.lastWriteTicks = g.getWriteAge()
-	write := g.pendingWrites[0]
-	g.pendingWrites[0] = pendingWrite{}
-	g.pendingWrites = g.pendingWrites[1:]
-	g.pendingWriteBytes -= write.byteCount
-	g.deferredMessageCount -= len(write.deferredMessages)
+	w.lastWriteTicks = w.getWriteAge()
+	write := w.pendingWrites[0]
+	w.pendingWrites[0] = pendingWrite{}
+	w.pendingWrites = w.pendingWrites[1:]
+	w.pendingWriteBytes -= write.byteCount
+	w.deferredMessageCount -= len(write.deferredMessages)
 	for _, m := range write.deferredMessages {
 		g.send(m)
 	}
-	if at.Segment != g.lastSegment {
-		g.lastSegment = at.Segment
+	if at.Segment != w.lastSegment {
+		w.lastSegment = at.Segment
 		g.node.segmentWritten.notify()
 	}
 }
 
 // sendWhenDurable sends m once every record that the group has written so far is durable.
-func (g *Group) sendWhenDurable(m *wire.RaftMessage) {
-	if len(g.pendingWrites) == 0 {
-		g.send(m)
+func (w *logWriter) sendWhenDurable(m *wire.RaftMessage) {
+	if len(w.pendingWrites) == 0 {
+		w.group.send(m)
 		return
 	}
-	last := &g.pendingWrites[len(g.pendingWrites)-1]
+	last := &w.pendingWrites[len(w.pendingWrites)-1]
 	last.deferredMessages = append(last.deferredMessages, m)
-	g.deferredMessageCount++
+	w.deferredMessageCount++
 }
 
-func (g *Group) isWriteQueueFull() bool {
-	return g.pendingWriteBytes >= maxBacklogBytes || g.deferredMessageCount >= maxDeferredMessages
+func (w *logWriter) isQueueFull() bool {
+	return w.pendingWriteBytes >= maxBacklogBytes || w.deferredMessageCount >= maxDeferredMessages
 }
 
 // getWriteAge returns the number of ticks for which the oldest pending write has waited.
-func (g *Group) getWriteAge() uint64 {
-	if len(g.pendingWrites) == 0 {
+func (w *logWriter) getWriteAge() uint64 {
+	if len(w.pendingWrites) == 0 {
 		return 0
 	}
-	return g.tickCount - g.pendingWrites[0].tickCount
+	return w.group.tickCount - w.pendingWrites[0].tickCount
 }
 
 func (n *Node) getActiveSegment() uint64 {
@@ -217,9 +221,9 @@ func (n *Node) truncateLog() error {
 		if !g.lock() {
 			return n.newStoppedError()
 		}
-		g.writeRecord(nil)
+		g.writer.writeRecord(nil)
 		for index := g.appliedIndex + 1; index <= g.log.getLastIndex(); index++ {
-			g.writeRecord(g.log.getSlot(index).entry)
+			g.writer.writeRecord(g.log.getSlot(index).entry)
 		}
 		g.unlock()
 	}

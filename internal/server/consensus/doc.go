@@ -34,7 +34,7 @@
 //
 // # Leadership
 //
-// A server whose replica of the cluster group lags, or has no contact with its leader (contact.go), hands over the
+// A server whose replica of the cluster group lags, or has no contact with its leader (health.go), hands over the
 // shards that it leads. A quorum whose leader answers late replaces it (slow_leader.go). A leader of the cluster
 // group that reaches no majority of a shard's servers hands over to a voter that reaches strictly more shards
 // (reachability.go). A round trip of over 1 s counts as unreachable too. A server hands over for that reason once

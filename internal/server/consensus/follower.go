@@ -10,6 +10,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
+// replicator tracks the replicas on the peers, and decides when each is sent its messages.
+type replicator struct {
+	group *Group
+	// followers is ordered by the last acknowledgement that helped to commit an entry. As many as half
+	// of the voters form a quorum with the leader.
+	followers []*follower
+}
+
 // follower is what a replica knows of the same group's replica on a peer. Most of it matters only to a leader.
 type follower struct {
 	*peer
@@ -32,18 +40,18 @@ type follower struct {
 type contact struct{ raftID, tickCount uint64 }
 
 // getFollower adds p if need be, because a leader or a candidate can be missing from a lagging replica's configuration.
-func (g *Group) getFollower(p *peer) *follower {
-	f := g.findFollower(p.id)
+func (r *replicator) getFollower(p *peer) *follower {
+	f := r.findFollower(p.id)
 	if f == nil {
 		f = &follower{peer: p}
-		g.followers = append(g.followers, f)
+		r.followers = append(r.followers, f)
 	}
 	return f
 }
 
 // findFollower returns the follower that has the given member or learner ID, or nil.
-func (g *Group) findFollower(id uint64) *follower {
-	for _, f := range g.followers {
+func (r *replicator) findFollower(id uint64) *follower {
+	for _, f := range r.followers {
 		if id != raft.None && (id == f.id || id == f.learnerID) {
 			return f
 		}
@@ -52,14 +60,22 @@ func (g *Group) findFollower(id uint64) *follower {
 }
 
 // addFollowers follows raftMembers. It starts with the servers after this one, so that the servers' quorums differ.
-func (g *Group) addFollowers() {
+func (r *replicator) addFollowers() {
+	g := r.group
 	self := g.node.self.id
-	for _, p := range slices.SortedFunc(maps.Values(g.raftView.peers), func(a, b *peer) int { return cmp.Compare(a.id-self, b.id-self) }) {
-		if _, isMember := g.raftMembers[p.id]; isMember {
-			g.getFollower(p)
+	for _, p := range slices.SortedFunc(maps.Values(g.configurator.raftView.peers), func(a, b *peer) int { return cmp.Compare(a.id-self, b.id-self) }) {
+		if _, isMember := g.configurator.raftMembers[p.id]; isMember {
+			r.getFollower(p)
 		}
 	}
-	for _, f := range g.followers {
-		f.isVoter = g.raftMembers[f.id]
+	for _, f := range r.followers {
+		f.isVoter = g.configurator.raftMembers[f.id]
 	}
+}
+
+// isResponding reports whether a peer has used the Raft ID id within the last two election timeouts.
+func (r *replicator) isResponding(id uint64) bool {
+	return slices.ContainsFunc(r.followers, func(f *follower) bool {
+		return f.contact.raftID == id && r.group.tickCount-f.contact.tickCount <= 2*electionTicks
+	})
 }

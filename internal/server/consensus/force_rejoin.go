@@ -153,7 +153,7 @@ func (n *Node) listReports(servers []runningServer) []*wire.MetaIdentityReport {
 }
 
 // listShardsWithoutLog returns the shards that request does not give up, although each of their servers in the newest topology
-// is lost or empty, and no report has their log. prepareRecovery decides the other cases.
+// is lost or empty, and no report has their log. logRecovery.prepare decides the other cases.
 func listShardsWithoutLog(request *wire.ForceRejoinRequest, reports []*wire.MetaIdentityReport) (shards []uint32) {
 	newest := slices.MaxFunc(reports, func(a, b *wire.MetaIdentityReport) int {
 		return cmp.Compare(a.Topology.GetVersion(), b.Topology.GetVersion())

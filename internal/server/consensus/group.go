@@ -3,14 +3,11 @@ package consensus
 import (
 	"log/slog"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -23,14 +20,13 @@ const (
 )
 
 // Group is this server's replica of one Raft group. It is safe for concurrent use.
+//
+// It has the Raft state itself. Each of its parts has the state of one job, which mutex guards too.
 type Group struct {
-	node         *Node
-	index        uint32
-	logger       *slog.Logger
-	stateMachine StateMachine
-	store        *kv.Store
-	committed    signal // wakes the apply goroutine
-	chunks       chan receivedChunk
+	node   *Node
+	index  uint32
+	logger *slog.Logger
+	store  *kv.Store
 	// leadership is written with mutex held.
 	leadership atomic.Pointer[leadership]
 
@@ -46,37 +42,38 @@ type Group struct {
 	// requestCount counts commands and reads, as a measure of load.
 	requestCount uint64
 
-	replicaState
-	configurationState
-	writeState
-	retentionState
-	proposalState
-	readState
-	electionState
-	voterState
-	lagState
-	contactState
-	slowLeaderState
-	slowVoteState
-	deferralState
+	// lastLeaderID survives restartRaft, which forgets the leader.
+	lastLeaderID uint64
 
-	// prefetch belongs to runApply.
-	prefetch prefetchState
+	// The data path.
+	proposer   proposer
+	writer     logWriter
+	replicator replicator
+	applier    applier
+	reads      readQueue
+	retention  logRetention
+	catchUp    catchUpSender
+
+	// Who holds, votes in and leads the group.
+	configurator configurator
+	rejoiner     rejoiner
+	recovery     logRecovery
+	replica      replicaLifecycle
+	leaderTerm   leaderTerm
+	elector      elector
+	slowLeader   slowLeaderDetector
+	transfer     leadershipTransfer
+	health       healthMonitor
 }
 
 func newGroup(n *Node, index uint32) *Group {
-	g := &Group{
-		node:         n,
-		index:        index,
-		logger:       n.logger.With("group", index),
-		stateMachine: n.config.NewStateMachine(index),
-		store:        n.database.Store(index),
-		committed:    newSignal(),
-		chunks:       make(chan receivedChunk, maxPendingChunks),
-	}
-	g.learnerID, g.topologyChanged = n.sender.Incarnation, newSignal()
-	g.isEmpty = !n.membership.isInitialized.Load()
-	g.leaderTermStarted = make(chan struct{})
+	g := &Group{node: n, index: index, logger: n.logger.With("group", index), store: n.database.Store(index)}
+	g.proposer.group, g.writer.group, g.replicator.group, g.reads.group, g.retention.group, g.catchUp.group = g, g, g, g, g, g
+	g.configurator.group, g.recovery.group, g.elector.group, g.slowLeader.group, g.transfer.group, g.health.group = g, g, g, g, g, g
+	g.applier = applier{group: g, stateMachine: n.config.NewStateMachine(index), committed: newSignal(), chunks: make(chan receivedChunk, maxPendingChunks)}
+	g.rejoiner = rejoiner{group: g, learnerID: n.sender.Incarnation, voterState: voterState{isEmpty: !n.membership.isInitialized.Load()}}
+	g.replica = replicaLifecycle{group: g, topologyChanged: newSignal()}
+	g.leaderTerm = leaderTerm{group: g, started: make(chan struct{})}
 	g.log.reset(position{})
 	g.leadership.Store(&leadership{})
 	return g
@@ -103,6 +100,13 @@ func (g *Group) lock() bool {
 	return true
 }
 
+// checkLocked evaluates condition with the group locked.
+func (g *Group) checkLocked(condition func() bool) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return condition()
+}
+
 // unlock handles Raft's output, unlocks the group and sends the resulting messages.
 func (g *Group) unlock() {
 	if value := recover(); value != nil {
@@ -114,11 +118,11 @@ func (g *Group) unlock() {
 
 // unlockWithoutFlush is unlock for a caller that calls Node.flushPeers after several groups.
 func (g *Group) unlockWithoutFlush() {
-	for again := !g.isStopped; again; again = g.proposeNextEntry() || g.requestReadIndex() {
+	for again := !g.isStopped; again; again = g.proposer.proposeNextEntry() || g.reads.requestReadIndex() {
 		g.drainRaft()
 	}
-	rejections := g.rejections
-	g.rejections = nil
+	rejections := g.proposer.rejections
+	g.proposer.rejections = nil
 	g.mutex.Unlock()
 	for _, rejection := range rejections {
 		rejection.deliver()
@@ -131,10 +135,10 @@ func (g *Group) stop() {
 	}
 	g.isStopped = true
 	err := g.node.newStoppedError()
-	g.rejectProposals(0, err)
-	g.rejectReads(math.MaxUint64, err)
-	g.rejectChunks(err)
-	g.endLeaderTerm()
+	g.proposer.rejectProposals(0, err)
+	g.reads.rejectReads(math.MaxUint64, err)
+	g.applier.rejectChunks(err)
+	g.leaderTerm.end()
 	g.leadership.Store(&leadership{term: g.term})
 	g.unlockWithoutFlush()
 }
@@ -158,10 +162,10 @@ func (g *Group) raiseTerm(term uint64) {
 
 // restartRaft builds a follower from the group's fields. Raft's output must have been drained.
 func (g *Group) restartRaft() {
-	g.findLastConfiguration()
-	g.computeRaftMembers()
+	g.configurator.findLastConfiguration()
+	g.configurator.computeRaftMembers()
 	rawNode, err := raft.NewRawNode(&raft.Config{
-		ID:                        g.getRaftID(),
+		ID:                        g.rejoiner.getRaftID(),
 		Storage:                   raftStorage{memoryLog: &g.log, group: g},
 		Applied:                   g.commitIndex,
 		ElectionTick:              electionTicks,
@@ -179,7 +183,7 @@ func (g *Group) restartRaft() {
 		panic(err) // the configuration is constant
 	}
 	g.raft, g.softState = rawNode, raft.SoftState{}
-	for _, f := range g.followers {
+	for _, f := range g.replicator.followers {
 		f.learnerID = raft.None
 	}
 	g.observeLeadership()
@@ -200,152 +204,39 @@ func (g *Group) drainRaft() {
 		for _, entry := range ready.Entries {
 			g.log.put(entry)
 		}
-		g.writeRecords(ready.Entries)
-		g.observeEntries(ready.Entries)
+		g.writer.writeRecords(ready.Entries)
+		g.configurator.observeEntries(ready.Entries)
 		g.observeLeadership()
 		for _, state := range ready.ReadStates {
-			g.confirmRead(state)
+			g.reads.confirmRead(state)
 		}
 		for _, m := range ready.Messages {
 			g.dispatchMessage(m)
 		}
 		if len(ready.CommittedEntries) > 0 {
-			g.committed.notify()
+			g.applier.committed.notify()
 		}
 	}
-	g.advanceRejoin()
-}
-
-func (g *Group) dispatchMessage(m *raftpb.Message) {
-	switch m.GetType() {
-	case raftpb.MsgStorageAppend, raftpb.MsgStorageApply:
-		for _, response := range m.Responses {
-			if raft.IsLocalMsgTarget(response.GetFrom()) {
-				g.step(response)
-				continue
-			}
-			encoded := encodeMessage(g.index, response)
-			if to := g.findFollower(response.GetTo()); to != nil && response.GetType() == raftpb.MsgVoteResp {
-				encoded.CandidateIncarnation = to.candidateIncarnation
-			}
-			g.sendWhenDurable(encoded)
-		}
-	case raftpb.MsgVote:
-		g.startVoteWait()
-		g.send(encodeMessage(g.index, m))
-	case raftpb.MsgSnap:
-		g.startCatchUp(m.GetTo())
-	case raftpb.MsgApp:
-		if g.admitAppend(m) {
-			g.send(encodeMessage(g.index, m))
-		}
-	case raftpb.MsgHeartbeatResp:
-		encoded := encodeMessage(g.index, m)
-		encoded.Lagging, encoded.FollowsClusterGroup = g.isLagging.Load(), !g.node.isFirstGroupStale.Load()
-		g.send(encoded)
-	default:
-		g.send(encodeMessage(g.index, m))
-	}
-}
-
-// step passes m to Raft. Raft returns an error only for a message that it drops, as the network may.
-func (g *Group) step(m *raftpb.Message) { _ = g.raft.Step(m) }
-
-func (g *Group) send(m *wire.RaftMessage) {
-	if hasWriteTicks(m) {
-		m.WriteTicks = g.getReportedWriteTicks(m)
-	}
-	if m.To == g.getRaftID() {
-		g.step(decodeMessage(m))
-	} else if to := g.findFollower(m.To); to != nil && !g.isBelowVoteFloor(m) {
-		g.sendOrDefer(to, m)
-	}
-}
-
-func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
-	sender := g.getFollower(from)
-	if m.To != g.getRaftID() || m.From != from.id && m.From < minLearnerID || g.isBelowVoteFloor(m) {
-		return
-	}
-	if hasWriteTicks(m) {
-		sender.writeTicks = m.WriteTicks
-	}
-	switch getType(m) {
-	case raftpb.MsgHeartbeatResp:
-		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
-	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
-	case raftpb.MsgTransferLeader:
-		if g.refusesTakeovers.Load() {
-			return
-		}
-	case raftpb.MsgAppResp:
-		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
-			return // The sender has another history, and Raft would panic.
-		}
-	case raftpb.MsgApp:
-		if g.refuseDivergedLog(m) {
-			return
-		}
-		g.leaderCommitIndex = max(g.leaderCommitIndex, m.Commit)
-		if g.isWriteQueueFull() || len(m.Entries) > 0 && g.isApplyQueueFull() || g.node.checkPrerequisite(from, findPrerequisite(m.Entries)) != nil {
-			return // the leader sends it again
-		}
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if g.isWriteQueueFull() || m.From != from.id || getType(m) == raftpb.MsgPreVote && g.isWritingSlowVote() {
-			return
-		}
-		sender.candidateIncarnation = incarnation
-		g.forgetSlowLeader()
-	case raftpb.MsgVoteResp:
-		// An earlier incarnation may have campaigned in the same term with another log.
-		if m.CandidateIncarnation != g.node.sender.Incarnation {
-			return
-		}
-	default:
-		return
-	}
-	sender.contact = contact{raftID: m.From, tickCount: g.tickCount}
-	if m.From == from.id {
-		g.setLearner(from, raft.None)
-		if getType(m) == raftpb.MsgAppResp && !m.Reject && m.Index > g.commitIndex && sender.isVoter {
-			g.promoteFollower(sender)
-		}
-	}
-	g.step(decodeMessage(m))
-}
-
-// isResponding reports whether a peer has used the Raft ID id within the last two election timeouts.
-func (g *Group) isResponding(id uint64) bool {
-	return slices.ContainsFunc(g.followers, func(f *follower) bool {
-		return f.contact.raftID == id && g.tickCount-f.contact.tickCount <= 2*electionTicks
-	})
-}
-
-// acknowledgeCommitIndex tells the leader how far this replica got by means that the leader's Raft
-// did not observe. It must precede the next heartbeat response, or the leader sends a needless
-// snapshot. It need not wait for the disk, because it covers only entries that are committed already.
-func (g *Group) acknowledgeCommitIndex() {
-	g.send(&wire.RaftMessage{
-		Group: g.index, Type: int32(raftpb.MsgAppResp), From: g.getRaftID(), To: g.lastLeaderID, Term: g.term, Index: g.commitIndex,
-	})
+	g.rejoiner.advance()
 }
 
 func (g *Group) tick() {
 	g.tickCount++
-	if !g.isElectionAwaitingSync() && !g.isAwaitingSlowVote() {
+	if !g.elector.isAwaitingSync() && !g.elector.isAwaitingSlowVote() {
 		g.raft.Tick()
 	}
 	g.drainRaft()
-	g.isTransferring = false
-	g.tickConfiguration()
-	g.tickReads()
-	g.tickContact()
+	g.proposer.isTransferring = false
+	g.configurator.tick()
+	g.reads.tick()
+	g.health.tickContact()
 	if g.isLeader() {
-		g.demoteSilentFollowers()
+		g.replicator.demoteSilentFollowers()
 	}
-	g.tickElection()
-	g.tickSlowLeader()
-	g.tickHandover()
-	g.sampleLag()
-	g.compactLog()
+	g.elector.tick()
+	g.transfer.tickTakeover()
+	g.slowLeader.tick()
+	g.transfer.tickHandover()
+	g.health.sampleLag()
+	g.retention.compactLog()
 }

@@ -68,15 +68,15 @@ func (n *Node) findGroup(index uint32) (*Group, error) {
 func (n *Node) openGroups() error {
 	for index := 0; index < max(len(n.getGroups()), len(n.GetTopology().Groups)); index++ { //nolint:intrange // The bound can grow.
 		g := n.Group(uint32(index))
-		if err := cmp.Or(g.loadStoredConfiguration(), g.checkStoreAgainstLog()); err != nil {
+		if err := cmp.Or(g.configurator.loadStoredConfiguration(), g.checkStoreAgainstLog()); err != nil {
 			return err
 		}
 		g.adoptStorePosition(g.store.Applied())
-		g.findLastConfiguration()
+		g.configurator.findLastConfiguration()
 	}
 	n.ForEachGroup((*Group).restartRaft)
 	for _, g := range n.getGroups() {
-		g.openReplica()
+		g.replica.open()
 	}
 	return nil
 }

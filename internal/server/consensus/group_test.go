@@ -321,7 +321,7 @@ func TestTruncationKeepsUnappliedEntries(t *testing.T) {
 		for _, command := range []string{"a", "b"} {
 			entry := newEntry(position{g.term, g.log.getLastIndex() + 1}, encodeCommand(command))
 			g.log.put(entry)
-			g.writeRecord(entry)
+			g.writer.writeRecord(entry)
 		}
 		g.restartRaft()
 		g.unlock()

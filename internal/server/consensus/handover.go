@@ -13,24 +13,25 @@ const handoverTicks = 20
 
 // tickHandover moves leaderships off a server whose replica of group 0 is stale, as while it awaits a
 // snapshot or cannot reach its leader. The leader of any other group reads that replica, and serves no request without it.
-func (g *Group) tickHandover() {
+func (t *leadershipTransfer) tickHandover() {
+	g := t.group
 	if g.index == 0 {
-		g.node.isFirstGroupStale.Store(!g.hasLeaderContact() || !g.isLeader() && g.appliedIndex < g.commitSamples[0])
+		g.node.isFirstGroupStale.Store(!g.health.hasLeaderContact() || !g.isLeader() && g.appliedIndex < g.health.commitSamples[0])
 		return
 	}
 	if !g.isLeader() || !g.node.isFirstGroupStale.Load() {
-		g.staleTickCount = 0
+		t.staleTickCount = 0
 		return
 	}
-	if g.staleTickCount++; g.staleTickCount%handoverTicks != 0 {
+	if t.staleTickCount++; t.staleTickCount%handoverTicks != 0 {
 		return
 	}
 	// If group 0 has no leader at all, every replica of it is equally unreadable and a transfer gains nothing.
-	hasFirstGroupLeader := g.node.Group(0).hadLeaderContact.Load()
+	hasFirstGroupLeader := g.node.Group(0).health.hadLeaderContact.Load()
 	var candidateIDs []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= g.commitSamples[0] && g.canLead(id) &&
-			(hasFirstGroupLeader || g.findFollower(id).followsClusterGroup) {
+		if !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= g.health.commitSamples[0] && t.canLead(id) &&
+			(hasFirstGroupLeader || g.replicator.findFollower(id).followsClusterGroup) {
 			candidateIDs = append(candidateIDs, id)
 		}
 	})
@@ -41,4 +42,6 @@ func (g *Group) tickHandover() {
 }
 
 // canLead reports whether a peer responds and has applied its log. A leader serves no request until it has.
-func (g *Group) canLead(id uint64) bool { return g.isResponding(id) && !g.findFollower(id).isLagging }
+func (t *leadershipTransfer) canLead(id uint64) bool {
+	return t.group.replicator.isResponding(id) && !t.group.replicator.findFollower(id).isLagging
+}

@@ -78,7 +78,7 @@ func (n *Node) openIdentity(hasFile bool) error {
 // findStoredClusterID returns the ID in the store of group 0, or else the first in its unapplied entries, or 0.
 func (n *Node) findStoredClusterID() (clusterID uint64, err error) {
 	g := n.Group(0)
-	machine, isReader := g.stateMachine.(ClusterIDReader)
+	machine, isReader := g.applier.stateMachine.(ClusterIDReader)
 	if !isReader {
 		return 0, nil
 	}

@@ -65,11 +65,11 @@ func TestServerWithLaggingGroupDoesNotTakeOver(t *testing.T) {
 			g := preferred.getGroup(1)
 			require.True(t, g.lock())
 			defer g.unlock()
-			g.barrierIndex = index
+			g.rejoiner.barrierIndex = index
 		}
 		setBarrierIndex(math.MaxUint64)
 		time.Sleep(20 * time.Second)
-		require.False(t, preferred.getGroup(0).isLagging.Load())
+		require.False(t, preferred.getGroup(0).health.isLagging.Load())
 		require.NotEqual(t, preferred.name, findLeader(c.servers, 0).name)
 
 		setBarrierIndex(0)
@@ -90,7 +90,7 @@ func TestServerAwaitingSnapshotDoesNotTakeOver(t *testing.T) {
 		c.waitUntil("the transfer has started", func() bool { return c.snapshotChunkCount.Load() > 0 })
 		g := preferred.getGroup(0)
 		require.True(t, g.lock())
-		g.lagState = lagState{} // As if every append had been lost.
+		g.health.lagState = lagState{} // As if every append had been lost.
 		g.unlock()
 
 		time.Sleep(6 * time.Second)

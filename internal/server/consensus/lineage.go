@@ -45,11 +45,12 @@ func (n *Node) newDiscardedCommitsError(group uint32, detail string) error {
 
 // forkTopology returns nil once every server in s has recorded the topology of the recovery that continues the log of
 // group 0. Holders that have the same log and topology make the same fork.
-func (g *Group) forkTopology(s survey) error {
+func (r *logRecovery) forkTopology(s survey) error {
+	g := r.group
 	last := g.log.getLastPosition()
 	base := format.GetRecoveryBase(getRecoveryNumber(g.node.selectRecoveryTerm(last.term)))
 	if stored := g.node.getView().stored; stored.GetVersion() < base {
-		next := g.findLastTopology(stored)
+		next := r.findLastTopology(stored)
 		next.Forks = append(next.Forks, &wire.TopologyFork{Version: next.Version, LastTerm: last.term, LastIndex: last.index})
 		next.Version = base + next.Version%format.GetRecoveryBase(1)
 		g.node.adoptTopology(next)
@@ -67,7 +68,8 @@ func (g *Group) forkTopology(s survey) error {
 }
 
 // findLastTopology returns a copy of stored with the changes of the unapplied entries, which the recovery commits.
-func (g *Group) findLastTopology(stored *wire.Topology) *wire.Topology {
+func (r *logRecovery) findLastTopology(stored *wire.Topology) *wire.Topology {
+	g := r.group
 	last := &wire.Topology{}
 	proto.Merge(last, stored)
 	for index := g.appliedIndex + 1; index <= g.log.getLastIndex(); index++ {

@@ -205,7 +205,7 @@ func (n *Node) UpdateTopology(ctx context.Context, origin *rpc.Mutation, modify 
 		if err := cmp.Or(topology.Validate(next), n.checkMemberIDs(next)); err != nil {
 			return err
 		}
-		if index, err := g.commitControlEntry(ctx, origin, &wire.CommandBatch{Topology: next, MutationId: mutationID}); index != 0 || err != nil {
+		if index, err := g.proposer.commitControlEntry(ctx, origin, &wire.CommandBatch{Topology: next, MutationId: mutationID}); index != 0 || err != nil {
 			return err
 		}
 	}
@@ -257,7 +257,7 @@ func (n *Node) ReplaceMember(ctx context.Context, origin *rpc.Mutation, replacem
 	if err := n.UpdateTopology(ctx, rpc.NoMutation, func(*wire.Topology) error { return nil }); err != nil {
 		return err
 	}
-	_, err := g.commitControlEntry(ctx, origin, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}, MutationId: origin.GetID()})
+	_, err := g.proposer.commitControlEntry(ctx, origin, &wire.CommandBatch{Replacement: &wire.MetaMember{Name: member.name, Address: replacement.Address}, MutationId: origin.GetID()})
 	return err
 }
 
@@ -359,7 +359,7 @@ func (n *Node) runMembershipWriter() {
 		}
 		n.membership.recordedVersion.Store(view.Version)
 		for index := range view.Groups {
-			n.Group(uint32(index)).topologyChanged.notify()
+			n.Group(uint32(index)).replica.topologyChanged.notify()
 		}
 		select {
 		case <-n.membership.changed:

@@ -13,7 +13,7 @@ import (
 // findFirstNewGroup sets rejoinState.firstNewGroup from a linearizable read. The disk's topology may be outdated.
 func (n *Node) findFirstNewGroup() {
 	for g := n.Group(0); ; {
-		if g.checkLocked(g.hasRejoined) {
+		if g.checkLocked(g.rejoiner.hasRejoined) {
 			ctx, cancel := context.WithTimeout(n.ctx, surveyTimeout)
 			err := g.Read(ctx, func(kv.Reader) error { return nil })
 			cancel()
@@ -37,7 +37,7 @@ func (s survey) isOfNewGroup(g *Group) bool {
 	if first == 0 || g.index < first || len(s.view.Forks) > 0 || s.isOfAllPeers {
 		return false
 	}
-	return s.view.Groups[g.index].Version == 0 || !g.wasRetired.Load() && !s.hasEntries(g)
+	return s.view.Groups[g.index].Version == 0 || !g.replica.wasRetired.Load() && !s.hasEntries(g)
 }
 
 // hasEntries reports whether a peer's log of g shows that the group has had a leader. That may be the server which did

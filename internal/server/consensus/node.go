@@ -107,7 +107,7 @@ func Start(config Config) (*Node, error) {
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
 	wire.ReplaceMember.HandleMutation(config.Server, n.handleReplaceMember)
 	wire.ForceRejoin.Handle(config.Server, n.handleForceRejoin)
-	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.runApply) })
+	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.applier.run) })
 	n.goroutines.Go(n.runMembershipWriter)
 	n.goroutines.Go(n.runTicks)
 	n.goroutines.Go(n.runDeferredSends)
@@ -190,7 +190,7 @@ func (n *Node) runTicks() {
 		select {
 		case <-ticker.C:
 			for _, g := range n.getGroups() {
-				if g.isHeld.Load() && g.lock() {
+				if g.replica.isHeld.Load() && g.lock() {
 					g.tick()
 					g.unlockWithoutFlush()
 				}

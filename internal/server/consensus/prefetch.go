@@ -47,15 +47,15 @@ type prefetchedEntry struct {
 func (g *Group) Prefetch(read func(kv.Reader)) { g.store.Prefetch(read) }
 
 // prefetchFrom starts the reads of the committed entries from index on, and waits for those of index.
-func (g *Group) prefetchFrom(index uint64) {
-	state := &g.prefetch
+func (a *applier) prefetchFrom(index uint64) {
+	state := &a.prefetch
 	if state.commandCount >= prefetchSampleCommands {
-		missCount := g.store.GetMissCount()
+		missCount := a.group.store.GetMissCount()
 		state.isEnabled = int(missCount-state.missCount)*maxCommandsPerMiss >= state.commandCount
 		state.missCount, state.commandCount = missCount, 0
 	}
-	if prefetcher, ok := g.stateMachine.(Prefetcher); ok && state.isEnabled {
-		g.startPrefetches(prefetcher, max(index, state.lastIndex+1))
+	if prefetcher, ok := a.stateMachine.(Prefetcher); ok && state.isEnabled {
+		a.startPrefetches(prefetcher, max(index, state.lastIndex+1))
 	}
 	for len(state.startedEntries) > 0 && state.startedEntries[0].index <= index {
 		state.startedEntries[0].wait()
@@ -64,14 +64,14 @@ func (g *Group) prefetchFrom(index uint64) {
 	}
 }
 
-func (g *Group) startPrefetches(prefetcher Prefetcher, index uint64) {
-	for state := &g.prefetch; state.startedCommandCount <= prefetchDistance; index++ {
+func (a *applier) startPrefetches(prefetcher Prefetcher, index uint64) {
+	for state := &a.prefetch; state.startedCommandCount <= prefetchDistance; index++ {
 		var batch wire.CommandBatch
-		entry := g.getCommittedEntry(index)
+		entry := a.getCommittedEntry(index)
 		if entry == nil || batch.UnmarshalVTUnsafe(entry.Data) != nil || len(batch.Commands) == 0 {
 			return
 		}
-		wait := g.store.StartPrefetch(len(batch.Commands), func(reader kv.Reader, i int) { prefetcher.Prefetch(reader, batch.Commands[i]) })
+		wait := a.group.store.StartPrefetch(len(batch.Commands), func(reader kv.Reader, i int) { prefetcher.Prefetch(reader, batch.Commands[i]) })
 		state.startedEntries = append(state.startedEntries, prefetchedEntry{index, len(batch.Commands), wait})
 		state.startedCommandCount += len(batch.Commands)
 		state.lastIndex = index
@@ -79,7 +79,8 @@ func (g *Group) startPrefetches(prefetcher Prefetcher, index uint64) {
 }
 
 // getCommittedEntry returns the entry at index, which is not yet applied, or nil unless it is committed.
-func (g *Group) getCommittedEntry(index uint64) *raftpb.Entry {
+func (a *applier) getCommittedEntry(index uint64) *raftpb.Entry {
+	g := a.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isStopped || index > g.commitIndex {

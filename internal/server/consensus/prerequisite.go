@@ -58,15 +58,15 @@ func (g *Group) adoptPrerequisites(applied position) {
 }
 
 // applyCommands records a prerequisite before any read can see its effect.
-func (g *Group) applyCommands(tx kv.Writer, entry Entry, commands [][]byte, results []any) {
-	counter, hasPrerequisites := g.stateMachine.(PrerequisiteCounter)
+func (a *applier) applyCommands(tx kv.Writer, entry Entry, commands [][]byte, results []any) {
+	counter, hasPrerequisites := a.stateMachine.(PrerequisiteCounter)
 	var previousCount uint64
-	if hasPrerequisites = hasPrerequisites && g.index == 0; hasPrerequisites {
+	if hasPrerequisites = hasPrerequisites && a.group.index == 0; hasPrerequisites {
 		previousCount = counter.CountPrerequisites(tx)
 	}
-	g.stateMachine.Apply(tx, entry, commands, results)
+	a.stateMachine.Apply(tx, entry, commands, results)
 	if hasPrerequisites && counter.CountPrerequisites(tx) != previousCount {
-		g.node.prerequisites.required.Store(position{term: entry.Term, index: entry.Index}.getSequence())
+		a.group.node.prerequisites.required.Store(position{term: entry.Term, index: entry.Index}.getSequence())
 	}
 }
 
@@ -116,24 +116,26 @@ func (n *Node) runPrerequisiteCopies() {
 		if applied >= missing.sequence || applied != n.prerequisites.applied.Load() {
 			continue // A replica that makes progress needs no copy. The next append asks again.
 		}
-		if err := n.Group(0).copyCommittedEntries(missing); err != nil {
+		if err := n.Group(0).recovery.copyCommittedEntries(missing); err != nil {
 			n.logger.Debug("copy of a prerequisite failed", "peer", missing.source.name, "error", err)
 		}
 	}
 }
 
 // mayCopyPrerequisite excludes an empty disk, which only a leader fills, and an entry that a recovery may have discarded.
-func (g *Group) mayCopyPrerequisite(missing missingPrerequisite) bool {
+func (r *logRecovery) mayCopyPrerequisite(missing missingPrerequisite) bool {
+	g := r.group
 	return !g.isLeader() && g.log.getLastIndex() > 0 && position{term: g.term, index: g.commitIndex}.getSequence() < missing.sequence
 }
 
 // copyCommittedEntries copies one page of entries, or a snapshot.
-func (g *Group) copyCommittedEntries(missing missingPrerequisite) error {
+func (r *logRecovery) copyCommittedEntries(missing missingPrerequisite) error {
+	g := r.group
 	request := &wire.CopyLogRequest{Sender: g.node.sender, Group: g.index}
 	if !g.checkLocked(func() bool {
 		// A snapshot would abort one that the leader is sending.
-		request.AfterIndex, request.OmitSnapshot = g.commitIndex, g.hasLeaderContact()
-		return g.mayCopyPrerequisite(missing)
+		request.AfterIndex, request.OmitSnapshot = g.commitIndex, g.health.hasLeaderContact()
+		return r.mayCopyPrerequisite(missing)
 	}) {
 		return nil
 	}
@@ -144,22 +146,23 @@ func (g *Group) copyCommittedEntries(missing missingPrerequisite) error {
 		return err
 	}
 	defer g.unlock()
-	if g.mayCopyPrerequisite(missing) && g.log.contains(position{term: page.PreviousTerm, index: request.AfterIndex}) {
-		g.storeCommittedEntries(request.AfterIndex, page)
+	if r.mayCopyPrerequisite(missing) && g.log.contains(position{term: page.PreviousTerm, index: request.AfterIndex}) {
+		r.storeCommittedEntries(request.AfterIndex, page)
 	}
 	return nil
 }
 
 // storeCommittedEntries bypasses Raft as a snapshot does: committed entries are valid whoever leads.
-func (g *Group) storeCommittedEntries(afterIndex uint64, page *wire.CopyLogResponse) {
+func (r *logRecovery) storeCommittedEntries(afterIndex uint64, page *wire.CopyLogResponse) {
+	g := r.group
 	lastIndex := min(page.CommitIndex, afterIndex+uint64(len(page.Entries)))
 	if lastIndex <= g.commitIndex {
 		return
 	}
 	g.raiseTerm(page.Term) // A leader of an earlier term may lack the entries, and must not hear of them.
-	g.putMissingEntries(afterIndex, page.Entries[:lastIndex-afterIndex])
+	r.putMissingEntries(afterIndex, page.Entries[:lastIndex-afterIndex])
 	g.commitIndex = lastIndex
 	g.restartRaft()
-	g.writeRecords(nil)
-	g.committed.notify()
+	g.writer.writeRecords(nil)
+	g.applier.committed.notify()
 }

@@ -14,12 +14,13 @@ type appendProbe struct {
 // repeats up to maxAppendBytes of entries after every heartbeat response, and every batch of reads
 // causes one. Those copies would fill the connection, so that the confirmation is delayed further and
 // the other groups' messages are dropped (journal/overload.md).
-func (g *Group) admitAppend(m *raftpb.Message) bool {
-	to := g.findFollower(m.GetTo())
+func (r *replicator) admitAppend(m *raftpb.Message) bool {
+	g := r.group
+	to := r.findFollower(m.GetTo())
 	if to == nil || len(m.Entries) == 0 {
 		return true
 	}
-	if _, isMember := g.raftMembers[to.id]; !isMember && m.GetTo() == to.id {
+	if _, isMember := g.configurator.raftMembers[to.id]; !isMember && m.GetTo() == to.id {
 		return false // Raft made the message before it learned of the removal that it carries; see computeRaftMembers.
 	}
 	last := &to.probe

@@ -27,8 +27,9 @@ const (
 
 type callback = func(result any, err error)
 
-// proposalState holds the commands that a leader has accepted and not yet answered.
-type proposalState struct {
+// proposer holds the commands that a leader has accepted and not yet answered.
+type proposer struct {
+	group           *Group
 	queuedCommands  [][]byte
 	queuedCallbacks []callback
 	queuedBytes     int
@@ -90,7 +91,7 @@ func (g *Group) ProposeIf(command []byte, check func() error, done func(result a
 	}
 	err := check()
 	if err == nil {
-		err = g.enqueueCommand(command, done)
+		err = g.proposer.enqueueCommand(command, done)
 	}
 	g.unlock()
 	if err != nil {
@@ -98,70 +99,74 @@ func (g *Group) ProposeIf(command []byte, check func() error, done func(result a
 	}
 }
 
-func (g *Group) enqueueCommand(command []byte, done callback) error {
+func (p *proposer) enqueueCommand(command []byte, done callback) error {
+	g := p.group
 	if err := g.CheckLeader(); err != nil {
 		return err
 	}
-	if len(g.queuedCommands) >= maxQueuedCommands || g.queuedBytes+len(command) > maxQueuedBytes {
-		return errcode.New(errcode.Overloaded, "group %d has %d commands of %d bytes queued", g.index, len(g.queuedCommands), g.queuedBytes)
+	if len(p.queuedCommands) >= maxQueuedCommands || p.queuedBytes+len(command) > maxQueuedBytes {
+		return errcode.New(errcode.Overloaded, "group %d has %d commands of %d bytes queued", g.index, len(p.queuedCommands), p.queuedBytes)
 	}
-	g.queuedCommands = append(g.queuedCommands, command)
-	g.queuedCallbacks = append(g.queuedCallbacks, done)
-	g.queuedBytes += len(command)
+	p.queuedCommands = append(p.queuedCommands, command)
+	p.queuedCallbacks = append(p.queuedCallbacks, done)
+	p.queuedBytes += len(command)
 	g.requestCount++
 	return nil
 }
 
 // proposeNextEntry packs queued commands into an entry, if one is due, and reports whether it did.
-func (g *Group) proposeNextEntry() bool {
-	if len(g.queuedCommands) == 0 || g.isTransferring {
+func (p *proposer) proposeNextEntry() bool {
+	g := p.group
+	if len(p.queuedCommands) == 0 || p.isTransferring {
 		return false
 	}
 	limit := uint64(maxUncommittedEntries)
-	if len(g.queuedCommands) >= maxEntryCommands || g.queuedBytes >= maxEntryBytes {
+	if len(p.queuedCommands) >= maxEntryCommands || p.queuedBytes >= maxEntryBytes {
 		limit = maxUncommittedFullEntries
 	}
-	if g.log.getLastIndex()-g.commitIndex >= limit || g.isWriteQueueFull() || g.isApplyQueueFull() {
+	if g.log.getLastIndex()-g.commitIndex >= limit || g.writer.isQueueFull() || g.applier.isQueueFull() {
 		return false
 	}
 	count, byteCount := 0, 0
-	for count < min(len(g.queuedCommands), maxEntryCommands) && byteCount < maxEntryBytes {
-		byteCount += len(g.queuedCommands[count])
+	for count < min(len(p.queuedCommands), maxEntryCommands) && byteCount < maxEntryBytes {
+		byteCount += len(p.queuedCommands[count])
 		count++
 	}
-	batch := &wire.CommandBatch{Commands: g.queuedCommands[:count]}
+	batch := &wire.CommandBatch{Commands: p.queuedCommands[:count]}
 	if g.index != 0 {
 		batch.Prerequisite = g.node.prerequisites.required.Load()
 	}
-	if !g.proposeEntry(batch, slices.Clone(g.queuedCallbacks[:count])) {
+	if !p.proposeEntry(batch, slices.Clone(p.queuedCallbacks[:count])) {
 		return false
 	}
-	g.queuedCommands = slices.Delete(g.queuedCommands, 0, count)
-	g.queuedCallbacks = slices.Delete(g.queuedCallbacks, 0, count)
-	g.queuedBytes -= byteCount
+	p.queuedCommands = slices.Delete(p.queuedCommands, 0, count)
+	p.queuedCallbacks = slices.Delete(p.queuedCallbacks, 0, count)
+	p.queuedBytes -= byteCount
 	return true
 }
 
 // proposeEntry appends batch to the log of a leader whose output has been drained.
-func (g *Group) proposeEntry(batch *wire.CommandBatch, callbacks []callback) bool {
+func (p *proposer) proposeEntry(batch *wire.CommandBatch, callbacks []callback) bool {
+	g := p.group
 	batch.UnixNanoseconds = g.node.config.WallClock().UnixNano()
 	if err := g.raft.Propose(wire.MustMarshal(batch)); err != nil {
-		g.isTransferring = true
+		p.isTransferring = true
 		return false
 	}
-	g.proposedEntries = append(g.proposedEntries, proposedEntry{position{term: g.term, index: g.log.getLastIndex() + 1}, callbacks})
+	p.proposedEntries = append(p.proposedEntries, proposedEntry{position{term: g.term, index: g.log.getLastIndex() + 1}, callbacks})
 	return true
 }
 
 // commitControlEntry commits an entry without commands, ahead of the queue, and returns its index.
-func (g *Group) commitControlEntry(ctx context.Context, origin *rpc.Mutation, batch *wire.CommandBatch) (uint64, error) {
+func (p *proposer) commitControlEntry(ctx context.Context, origin *rpc.Mutation, batch *wire.CommandBatch) (uint64, error) {
+	g := p.group
 	result, err := awaitResult(ctx, origin, func(done callback) {
 		if !g.lock() {
 			done(nil, g.node.newStoppedError())
 			return
 		}
 		defer g.unlock()
-		if !g.isLeader() || g.isWriteQueueFull() || !g.proposeEntry(batch, []callback{done}) {
+		if !g.isLeader() || g.writer.isQueueFull() || !p.proposeEntry(batch, []callback{done}) {
 			done(nil, g.newNotLeaderError())
 		}
 	})
@@ -173,28 +178,28 @@ func (g *Group) commitControlEntry(ctx context.Context, origin *rpc.Mutation, ba
 }
 
 // rejectProposals fails the queued commands, and the proposed ones above index.
-func (g *Group) rejectProposals(index uint64, err error) {
-	g.proposedEntries = slices.DeleteFunc(g.proposedEntries, func(entry proposedEntry) bool {
+func (p *proposer) rejectProposals(index uint64, err error) {
+	p.proposedEntries = slices.DeleteFunc(p.proposedEntries, func(entry proposedEntry) bool {
 		if entry.index > index {
-			g.rejections = append(g.rejections, rejection{entry.callbacks, err})
+			p.rejections = append(p.rejections, rejection{entry.callbacks, err})
 		}
 		return entry.index > index
 	})
-	g.rejections = append(g.rejections, rejection{g.queuedCallbacks, err})
-	g.queuedCommands, g.queuedCallbacks, g.queuedBytes = nil, nil, 0
+	p.rejections = append(p.rejections, rejection{p.queuedCallbacks, err})
+	p.queuedCommands, p.queuedCallbacks, p.queuedBytes = nil, nil, 0
 }
 
 // takeCallbacks returns the callbacks of the entry that was just applied, if it was proposed here.
 // It rejects earlier proposals, which another leader replaced or a snapshot skipped.
-func (g *Group) takeCallbacks(applied position) (callbacks []callback) {
-	for len(g.proposedEntries) > 0 && g.proposedEntries[0].index <= applied.index {
-		if entry := g.proposedEntries[0]; entry.position == applied {
+func (p *proposer) takeCallbacks(applied position) (callbacks []callback) {
+	for len(p.proposedEntries) > 0 && p.proposedEntries[0].index <= applied.index {
+		if entry := p.proposedEntries[0]; entry.position == applied {
 			callbacks = entry.callbacks
 		} else {
-			g.rejections = append(g.rejections, rejection{entry.callbacks, g.newNotLeaderError()})
+			p.rejections = append(p.rejections, rejection{entry.callbacks, p.group.newNotLeaderError()})
 		}
-		g.proposedEntries[0] = proposedEntry{}
-		g.proposedEntries = g.proposedEntries[1:]
+		p.proposedEntries[0] = proposedEntry{}
+		p.proposedEntries = p.proposedEntries[1:]
 	}
 	return callbacks
 }

@@ -23,15 +23,15 @@ type raftStorage struct {
 // InitialState implements raft.Storage. Learners are not replicated.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	g, state := s.group, &raftpb.ConfState{}
-	for id, isVoter := range g.raftMembers {
+	for id, isVoter := range g.configurator.raftMembers {
 		if isVoter {
 			state.Voters = append(state.Voters, id)
 		} else {
 			state.Learners = append(state.Learners, id)
 		}
 	}
-	if !g.isVoter {
-		state.Learners = append(state.Learners, g.learnerID)
+	if !g.rejoiner.isVoter {
+		state.Learners = append(state.Learners, g.rejoiner.learnerID)
 	}
 	return &raftpb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.commitIndex)}, state, nil
 }

@@ -42,7 +42,7 @@ func (n *Node) runReachabilityChecks() {
 			cooldown = transferRetryDelay
 		}
 		isCoolingDown := time.Since(transferTime) < cooldown
-		if !g.isReachabilityCheckDue() {
+		if !g.transfer.isReachabilityCheckDue() {
 			continue
 		}
 		unreachable, late := n.listUnreachableMembers()
@@ -56,16 +56,16 @@ func (n *Node) runReachabilityChecks() {
 		if len(groups) == 0 {
 			continue
 		}
-		successor := n.selectBetterConnectedVoter(g.listSuccessors(), groups)
+		successor := n.selectBetterConnectedVoter(g.transfer.listSuccessors(), groups)
 		if successor == nil {
 			continue
 		}
 		// The links may have changed during the calls.
-		switch hasSilentGroup, hasStaleShard := g.checkFollowerMajorities(); {
+		switch hasSilentGroup, hasStaleShard := g.transfer.checkFollowerMajorities(); {
 		case hasSilentGroup && !countsSlowLinks:
-			g.transferForReachability(successor, "more shards", unreachable)
+			g.transfer.transferForReachability(successor, "more shards", unreachable)
 		case (hasSilentGroup || hasStaleShard) && !isCoolingDown:
-			if g.transferForReachability(successor, "more shards", unreachable) {
+			if g.transfer.transferForReachability(successor, "more shards", unreachable) {
 				transferTime, transferTerm = time.Now(), term
 			}
 		}
@@ -74,24 +74,25 @@ func (n *Node) runReachabilityChecks() {
 
 // isReachabilityCheckDue reports whether this server is about to take group 0 over, or leads it and is not followed
 // by a majority of some group.
-func (g *Group) isReachabilityCheckDue() bool {
-	hasSilentGroup, hasStaleShard := g.checkFollowerMajorities()
-	if !g.lock() {
+func (t *leadershipTransfer) isReachabilityCheckDue() bool {
+	hasSilentGroup, hasStaleShard := t.checkFollowerMajorities()
+	if !t.group.lock() {
 		return false
 	}
-	defer g.mutex.Unlock()
-	return g.healthyTickCount > 0 || hasSilentGroup || hasStaleShard
+	defer t.group.mutex.Unlock()
+	return t.healthyTickCount > 0 || hasSilentGroup || hasStaleShard
 }
 
 // checkFollowerMajorities reports whether this leader hears no majority of some group, and whether no majority of some
 // shard has current replicas of group 0. One that receives a snapshot counts as current, because a new leader would restart it.
-func (g *Group) checkFollowerMajorities() (hasSilentGroup, hasStaleShard bool) {
+func (t *leadershipTransfer) checkFollowerMajorities() (hasSilentGroup, hasStaleShard bool) {
+	g := t.group
 	if !g.isLeader() || !g.lock() {
 		return false, false
 	}
 	defer g.mutex.Unlock()
 	var silent, stale []string
-	for _, f := range g.followers {
+	for _, f := range g.replicator.followers {
 		if g.tickCount-f.contact.tickCount > 2*electionTicks {
 			silent = append(silent, f.name)
 		} else if !f.followsClusterGroup && g.raft.Status().Progress[f.contact.raftID].State != tracker.StateSnapshot {
@@ -101,7 +102,7 @@ func (g *Group) checkFollowerMajorities() (hasSilentGroup, hasStaleShard bool) {
 	return len(g.node.listGroupsWithoutMajority(silent)) > 0, hasOnlyShards(g.node.listGroupsWithoutMajority(append(stale, silent...)))
 }
 
-// hasOnlyShards is false if groups is empty or has group 0, whose own voters replace a slow leader (tickSlowLeader).
+// hasOnlyShards is false if groups is empty or has group 0, whose own voters replace a slow leader (slowLeaderDetector.tick).
 func hasOnlyShards(groups []int) bool { return len(groups) > 0 && !slices.Contains(groups, 0) }
 
 // listGroupsWithoutMajority returns the groups in which the other holders than the excluded ones are no majority.
@@ -178,13 +179,14 @@ func (n *Node) selectBetterConnectedVoter(candidates []*peer, ownGroups []int) *
 }
 
 // listSuccessors returns none on a follower.
-func (g *Group) listSuccessors() (successors []*peer) {
+func (t *leadershipTransfer) listSuccessors() (successors []*peer) {
+	g := t.group
 	if !g.lock() {
 		return nil
 	}
 	defer g.mutex.Unlock()
-	for _, f := range g.followers {
-		if g.isSuccessor(f) {
+	for _, f := range g.replicator.followers {
+		if t.isSuccessor(f) {
 			successors = append(successors, f.peer)
 		}
 	}
@@ -192,19 +194,21 @@ func (g *Group) listSuccessors() (successors []*peer) {
 }
 
 // isSuccessor excludes a voter whose disk is so slow that it would hand the group back.
-func (g *Group) isSuccessor(f *follower) bool {
+func (t *leadershipTransfer) isSuccessor(f *follower) bool {
+	g := t.group
 	progress := g.raft.Status().Progress[f.id]
-	return g.isLeader() && f.isVoter && progress.State == tracker.StateReplicate && progress.Match >= g.commitSamples[0] &&
-		g.canLead(f.id) && f.writeTicks < stalledWriteTicks
+	return g.isLeader() && f.isVoter && progress.State == tracker.StateReplicate && progress.Match >= g.health.commitSamples[0] &&
+		t.canLead(f.id) && f.writeTicks < stalledWriteTicks
 }
 
 // transferForReachability returns false if successor has ceased to be one during the check. reached says what it reaches, for the log.
-func (g *Group) transferForReachability(successor *peer, reached string, unreachable []string) bool {
+func (t *leadershipTransfer) transferForReachability(successor *peer, reached string, unreachable []string) bool {
+	g := t.group
 	if !g.lock() {
 		return false
 	}
 	defer g.unlock()
-	if f := g.findFollower(successor.id); f == nil || !g.isSuccessor(f) {
+	if f := g.replicator.findFollower(successor.id); f == nil || !t.isSuccessor(f) {
 		return false
 	}
 	g.logger.Info("transferring leadership to a server that reaches "+reached, "successor", successor.name, "unreachable", unreachable)

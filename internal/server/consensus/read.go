@@ -19,8 +19,9 @@ const (
 	readTimeoutTicks = 60
 )
 
-// readState holds the waiting reads of a group, in batches that share one read index.
-type readState struct {
+// readQueue holds the waiting reads of a group, in batches that share one read index.
+type readQueue struct {
+	group *Group
 	// A read joins nextBatch, because a request that is already sent may get too old an index.
 	nextBatch        *readBatch
 	requestedBatch   *readBatch
@@ -55,7 +56,7 @@ func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
 		return g.newNotLeaderError()
 	}
 	g.requestCount++
-	batch := g.joinReadBatch()
+	batch := g.reads.joinBatch()
 	g.unlock()
 	select {
 	case <-batch.done:
@@ -68,14 +69,14 @@ func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
 	return g.ReadLocal(read)
 }
 
-// joinReadBatch returns the batch whose read index is requested next.
-func (g *Group) joinReadBatch() *readBatch {
-	if g.nextBatch == nil {
-		g.readBatchCount++
-		id := binary.AppendUvarint(binary.AppendUvarint(nil, g.node.sender.Incarnation), g.readBatchCount)
-		g.nextBatch = &readBatch{id: id, creationTick: g.tickCount, done: make(chan struct{})}
+// joinBatch returns the batch whose read index is requested next.
+func (q *readQueue) joinBatch() *readBatch {
+	if q.nextBatch == nil {
+		q.readBatchCount++
+		id := binary.AppendUvarint(binary.AppendUvarint(nil, q.group.node.sender.Incarnation), q.readBatchCount)
+		q.nextBatch = &readBatch{id: id, creationTick: q.group.tickCount, done: make(chan struct{})}
 	}
-	return g.nextBatch
+	return q.nextBatch
 }
 
 // ReadLocal calls read with the state that this server has applied. The state is committed, but may
@@ -98,18 +99,19 @@ func (g *Group) ReadLocal(read func(kv.Reader) error) error {
 }
 
 // requestReadIndex asks the leader for a read index, if a batch needs one, and reports whether it did.
-func (g *Group) requestReadIndex() bool {
-	if g.nextBatch == nil && g.requestedBatch == nil || g.softState.Lead == raft.None {
+func (q *readQueue) requestReadIndex() bool {
+	g := q.group
+	if q.nextBatch == nil && q.requestedBatch == nil || g.softState.Lead == raft.None {
 		return false
 	}
 	// Raft omits this check for a single voter, whose commit index is too low after a restart.
 	if g.isLeader() && g.log.getPosition(g.commitIndex).term != g.term {
 		return false
 	}
-	if g.requestedBatch == nil {
-		g.requestedBatch, g.nextBatch = g.nextBatch, nil
+	if q.requestedBatch == nil {
+		q.requestedBatch, q.nextBatch = q.nextBatch, nil
 	}
-	batch, current := g.requestedBatch, g.leadership.Load()
+	batch, current := q.requestedBatch, g.leadership.Load()
 	if batch.requestLeader == current && g.tickCount-batch.requestTick < readRetryTicks {
 		return false
 	}
@@ -118,39 +120,41 @@ func (g *Group) requestReadIndex() bool {
 	return true
 }
 
-func (g *Group) confirmRead(state raft.ReadState) {
-	g.leaderCommitIndex = max(g.leaderCommitIndex, state.Index)
-	if batch := g.requestedBatch; batch != nil && bytes.Equal(batch.id, state.RequestCtx) {
+func (q *readQueue) confirmRead(state raft.ReadState) {
+	g := q.group
+	g.health.leaderCommitIndex = max(g.health.leaderCommitIndex, state.Index)
+	if batch := q.requestedBatch; batch != nil && bytes.Equal(batch.id, state.RequestCtx) {
 		batch.index = state.Index
-		g.recordConfirmation()
-		g.requestedBatch, g.confirmedBatches = nil, append(g.confirmedBatches, batch)
-		g.releaseReads()
+		g.health.recordConfirmation()
+		q.requestedBatch, q.confirmedBatches = nil, append(q.confirmedBatches, batch)
+		q.releaseReads()
 	}
 }
 
-func (g *Group) releaseReads() {
-	for len(g.confirmedBatches) > 0 && g.confirmedBatches[0].index <= g.appliedIndex {
-		g.confirmedBatches[0].finish(nil)
-		g.confirmedBatches = g.confirmedBatches[1:]
+func (q *readQueue) releaseReads() {
+	for len(q.confirmedBatches) > 0 && q.confirmedBatches[0].index <= q.group.appliedIndex {
+		q.confirmedBatches[0].finish(nil)
+		q.confirmedBatches = q.confirmedBatches[1:]
 	}
 }
 
-func (g *Group) tickReads() {
-	hasReads := g.nextBatch != nil || g.requestedBatch != nil || len(g.confirmedBatches) > 0
-	if hasReads && g.tickCount > readTimeoutTicks {
-		g.rejectReads(g.tickCount-readTimeoutTicks, g.newReadTimeoutError())
+func (q *readQueue) tick() {
+	hasReads := q.nextBatch != nil || q.requestedBatch != nil || len(q.confirmedBatches) > 0
+	if hasReads && q.group.tickCount > readTimeoutTicks {
+		q.rejectReads(q.group.tickCount-readTimeoutTicks, q.newTimeoutError())
 	}
 }
 
-func (g *Group) newReadTimeoutError() error {
-	if blocker := g.node.getRejoinBlocker(); blocker != nil && !g.isVoter {
+func (q *readQueue) newTimeoutError() error {
+	g := q.group
+	if blocker := g.node.getRejoinBlocker(); blocker != nil && !g.rejoiner.isVoter {
 		return errcode.New(errcode.Unavailable, "metadata server %s waits to rejoin: %v; see 'blindfs status'", g.node.self.name, blocker)
 	}
 	return errcode.New(errcode.Unavailable, "metadata server %s has no quorum for group %d or is catching up", g.node.self.name, g.index)
 }
 
 // rejectReads fails the batches that were created before the given tick.
-func (g *Group) rejectReads(beforeTick uint64, err error) {
+func (q *readQueue) rejectReads(beforeTick uint64, err error) {
 	rejectIfOld := func(batch *readBatch) bool {
 		if batch == nil || batch.creationTick >= beforeTick {
 			return false
@@ -158,11 +162,11 @@ func (g *Group) rejectReads(beforeTick uint64, err error) {
 		batch.finish(err)
 		return true
 	}
-	g.confirmedBatches = slices.DeleteFunc(g.confirmedBatches, rejectIfOld)
-	if rejectIfOld(g.requestedBatch) {
-		g.requestedBatch = nil
+	q.confirmedBatches = slices.DeleteFunc(q.confirmedBatches, rejectIfOld)
+	if rejectIfOld(q.requestedBatch) {
+		q.requestedBatch = nil
 	}
-	if rejectIfOld(g.nextBatch) {
-		g.nextBatch = nil
+	if rejectIfOld(q.nextBatch) {
+		q.nextBatch = nil
 	}
 }

@@ -46,6 +46,9 @@ func getRecoveryTerm(lastTerm uint64) uint64 {
 	return uint64(getRecoveryNumber(lastTerm)+1) << recoveryTermShift
 }
 
+// logRecovery extends a log without a leader, with entries that it copies from peers.
+type logRecovery struct{ group *Group }
+
 // longerLogError says that a recovery must first copy the log of source, which ends at last.
 type longerLogError struct {
 	source *peer
@@ -56,13 +59,14 @@ func (e *longerLogError) Error() string {
 	return fmt.Sprintf("metadata server %s has a longer log, which ends at index %d of term %d", e.source.name, e.last.index, e.last.term)
 }
 
-// prepareRecovery takes the next step of a recovery, and returns nil once the replica may vote. isObsolete says that
+// prepare takes the next step of a recovery, and returns nil once the replica may vote. isObsolete says that
 // the best log among the holders names a voter that is none.
-func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
+func (r *logRecovery) prepare(s survey, isObsolete bool) error {
+	g := r.group
 	if !s.isOfAllPeers || s.view != g.node.getView() {
 		return fmt.Errorf("the recovery of group %d waits for another survey", g.index)
 	}
-	if err := g.checkRecoverable(s); err != nil {
+	if err := r.checkRecoverable(s); err != nil {
 		return err
 	}
 	hasLog := g.log.getLastIndex() > 0
@@ -73,7 +77,7 @@ func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
 		return newLostShardsError([]uint32{g.index})
 	}
 	if g.index == 0 {
-		if err := g.forkTopology(s); err != nil {
+		if err := r.forkTopology(s); err != nil {
 			return err
 		}
 	}
@@ -81,7 +85,7 @@ func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
 		g.logger.Warn("no server has a log of the group, so it restarts empty")
 	}
 	if isObsolete {
-		g.appendVoters(s.view.Groups[g.index].Servers)
+		r.appendVoters(s.view.Groups[g.index].Servers)
 		return fmt.Errorf("the recovery of group %d has replaced its voters", g.index)
 	}
 	return nil
@@ -89,23 +93,26 @@ func (g *Group) prepareRecovery(s survey, isObsolete bool) error {
 
 // appendVoters appends a configuration without a leader. Its term is the first of a recovery, which no leader has, and
 // each holder that gets here with the same log and assignment writes the same entry.
-func (g *Group) appendVoters(voters []string) {
+func (r *logRecovery) appendVoters(voters []string) {
+	g := r.group
 	last := g.log.getLastPosition()
 	batch := &wire.CommandBatch{Configuration: &wire.GroupConfiguration{Voters: slices.Sorted(slices.Values(voters))}}
-	g.putEntry(position{term: getRecoveryTerm(last.term), index: last.index + 1}, wire.MustMarshal(batch))
+	r.putEntry(position{term: getRecoveryTerm(last.term), index: last.index + 1}, wire.MustMarshal(batch))
 	g.restartRaft()
 	g.logger.Warn("replaced the voters of a log that predates a move", "voters", voters)
 }
 
 // putEntry bypasses Raft, so the caller then calls restartRaft.
-func (g *Group) putEntry(at position, data []byte) {
+func (r *logRecovery) putEntry(at position, data []byte) {
+	g := r.group
 	g.raiseTerm(at.term)
 	g.log.put(newEntry(at, data))
-	g.writeRecord(g.log.getSlot(at.index).entry)
+	g.writer.writeRecord(g.log.getSlot(at.index).entry)
 }
 
 // checkRecoverable returns nil if this replica's log reaches that of every other server.
-func (g *Group) checkRecoverable(s survey) error {
+func (r *logRecovery) checkRecoverable(s survey) error {
+	g := r.group
 	best := &longerLogError{last: g.log.getLastPosition()}
 	for _, name := range listNames(s.view.members) {
 		response := s.responses[name]
@@ -124,14 +131,15 @@ func (g *Group) checkRecoverable(s survey) error {
 }
 
 // applySurvey is finishSurvey for an unlocked group. It copies the log that a recovery needs.
-func (g *Group) applySurvey(s survey) error {
+func (r *rejoiner) applySurvey(s survey) error {
+	g := r.group
 	if !g.lock() {
 		return nil
 	}
-	err := g.finishSurvey(s)
+	err := r.finishSurvey(s)
 	g.unlock()
 	if longer, isBehind := errors.AsType[*longerLogError](err); isBehind {
-		if copyErr := g.copyLog(longer.source, longer.last); copyErr != nil {
+		if copyErr := g.recovery.copyLog(longer.source, longer.last); copyErr != nil {
 			return fmt.Errorf("group %d: %w; copy it: %w", g.index, err, copyErr)
 		}
 	}
@@ -139,7 +147,8 @@ func (g *Group) applySurvey(s survey) error {
 }
 
 // copyLog returns nil once the log reaches last, which is the end of the log of source.
-func (g *Group) copyLog(source *peer, last position) error {
+func (r *logRecovery) copyLog(source *peer, last position) error {
+	g := r.group
 	g.logger.Warn("copying the longest log", "peer", source.name, "term", last.term, "index", last.index)
 	request := &wire.CopyLogRequest{Sender: g.node.sender, Group: g.index}
 	for {
@@ -156,7 +165,7 @@ func (g *Group) copyLog(source *peer, last position) error {
 			err = g.node.checkPrerequisite(source, findPrerequisite(response.Entries))
 		}
 		if err == nil {
-			err = g.storeCopiedEntries(position{term: response.PreviousTerm, index: request.AfterIndex}, response.Entries, last)
+			err = r.storeCopiedEntries(position{term: response.PreviousTerm, index: request.AfterIndex}, response.Entries, last)
 		}
 		if err != nil {
 			return err
@@ -166,7 +175,8 @@ func (g *Group) copyLog(source *peer, last position) error {
 }
 
 // storeCopiedEntries acts like an append from the leader of last.term, without an acknowledgement.
-func (g *Group) storeCopiedEntries(previous position, entries []*wire.RaftEntry, last position) error {
+func (r *logRecovery) storeCopiedEntries(previous position, entries []*wire.RaftEntry, last position) error {
+	g := r.group
 	if !g.lock() {
 		return g.node.newStoppedError()
 	}
@@ -174,20 +184,20 @@ func (g *Group) storeCopiedEntries(previous position, entries []*wire.RaftEntry,
 	if len(entries) == 0 || g.log.getLastPosition().reaches(last) {
 		return nil
 	}
-	if g.isVoter || !g.isHeld.Load() || !g.log.contains(previous) {
+	if g.rejoiner.isVoter || !g.replica.isHeld.Load() || !g.log.contains(previous) {
 		return errcode.New(errcode.Conflict, "this replica lacks its entry at index %d of term %d", previous.index, previous.term)
 	}
-	g.putMissingEntries(previous.index, entries)
+	r.putMissingEntries(previous.index, entries)
 	g.restartRaft()
 	return nil
 }
 
 // putMissingEntries is putEntry for those of the entries after afterIndex that the log lacks.
-func (g *Group) putMissingEntries(afterIndex uint64, entries []*wire.RaftEntry) {
+func (r *logRecovery) putMissingEntries(afterIndex uint64, entries []*wire.RaftEntry) {
 	for offset, entry := range entries {
 		at := position{term: entry.Term, index: afterIndex + 1 + uint64(offset)}
-		if at.index > g.commitIndex && !g.log.contains(at) {
-			g.putEntry(at, slices.Clone(entry.Data))
+		if at.index > r.group.commitIndex && !r.group.log.contains(at) {
+			r.putEntry(at, slices.Clone(entry.Data))
 		}
 	}
 }
@@ -201,15 +211,16 @@ func (n *Node) handleCopyLog(ctx context.Context, caller rpc.Peer, request *wire
 	if err != nil {
 		return nil, err
 	}
-	response, term, err := g.readLogPage(request.AfterIndex)
+	response, term, err := g.recovery.readLogPage(request.AfterIndex)
 	if errors.Is(err, errSnapshotNeeded) && !request.OmitSnapshot {
-		return &wire.CopyLogResponse{}, g.sendSnapshot(from, term, ctx.Err)
+		return &wire.CopyLogResponse{}, g.catchUp.sendSnapshot(from, term, ctx.Err)
 	}
 	return response, err
 }
 
 // readLogPage also returns the current term.
-func (g *Group) readLogPage(afterIndex uint64) (page *wire.CopyLogResponse, term uint64, err error) {
+func (r *logRecovery) readLogPage(afterIndex uint64) (page *wire.CopyLogResponse, term uint64, err error) {
+	g := r.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if afterIndex < g.log.getBaseIndex() {
@@ -228,7 +239,8 @@ func (g *Group) readLogPage(afterIndex uint64) (page *wire.CopyLogResponse, term
 
 // refuseDivergedLog stops the node and returns true if the append m shows that a recovery has discarded an entry
 // that this replica has committed. Raft would acknowledge the leader's entry at that index without a comparison.
-func (g *Group) refuseDivergedLog(m *wire.RaftMessage) bool {
+func (r *logRecovery) refuseDivergedLog(m *wire.RaftMessage) bool {
+	g := r.group
 	committed := g.log.getPosition(g.commitIndex)
 	if m.Term < g.term || getRecoveryNumber(m.Term) <= getRecoveryNumber(committed.term) {
 		return false

@@ -23,10 +23,8 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +33,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/base/timing"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/topology"
@@ -54,6 +51,15 @@ const (
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.
 	rejoinWarningInterval = 10 * time.Second
 )
+
+// rejoiner makes a started replica a voter.
+type rejoiner struct {
+	group *Group
+	// learnerID is the replica's Raft ID until it has rejoined. Each replica has its own, because a leader
+	// remembers what a learner has acknowledged.
+	learnerID uint64
+	voterState
+}
 
 // voterState is a replica's progress from learner to voter.
 type voterState struct {
@@ -81,48 +87,50 @@ type rejoinState struct {
 	blocker        error
 }
 
-func (g *Group) getRaftID() uint64 {
-	if g.isVoter {
-		return g.node.self.id
+func (r *rejoiner) getRaftID() uint64 {
+	if r.isVoter {
+		return r.group.node.self.id
 	}
-	return g.learnerID
+	return r.learnerID
 }
 
-func (g *Group) hasRejoined() bool { return g.isVoter && g.voteFloor == position{} }
+func (r *rejoiner) hasRejoined() bool { return r.isVoter && r.voteFloor == position{} }
 
 // isBelowVoteFloor reports whether m, sent or received, requests a vote for a log below the floor.
-func (g *Group) isBelowVoteFloor(m *wire.RaftMessage) bool {
+func (r *rejoiner) isBelowVoteFloor(m *wire.RaftMessage) bool {
 	isRequest := getType(m) == raftpb.MsgVote || getType(m) == raftpb.MsgPreVote
-	return isRequest && !position{term: m.LogTerm, index: m.Index}.reaches(g.voteFloor)
+	return isRequest && !position{term: m.LogTerm, index: m.Index}.reaches(r.voteFloor)
 }
 
-// advanceRejoin acts on the growth of the log. Raft's output must have been drained.
-func (g *Group) advanceRejoin() {
-	if !g.isVoter && g.barrierIndex != 0 && g.commitIndex >= g.barrierIndex {
-		g.isVoter = true
+// advance acts on the growth of the log. Raft's output must have been drained.
+func (r *rejoiner) advance() {
+	g := r.group
+	if !r.isVoter && r.barrierIndex != 0 && g.commitIndex >= r.barrierIndex {
+		r.isVoter = true
 		g.restartRaft()
 		g.acknowledgeCommitIndex()
-		g.logger.Info("rejoined after a barrier", "index", g.barrierIndex)
+		g.logger.Info("rejoined after a barrier", "index", r.barrierIndex)
 	}
-	if g.isVoter && g.log.getLastPosition().reaches(g.voteFloor) {
-		g.voteFloor, g.isEmpty = position{}, false
+	if r.isVoter && g.log.getLastPosition().reaches(r.voteFloor) {
+		r.voteFloor, r.isEmpty = position{}, false
 	}
-	g.admitReads()
+	g.replica.admitReads()
 }
 
 // setLearner replaces the learner ID of member. Learners count in no quorum, so the change needs no consensus.
-func (g *Group) setLearner(member *peer, id uint64) {
-	f := g.getFollower(member)
+func (r *rejoiner) setLearner(member *peer, id uint64) {
+	g := r.group
+	f := g.replicator.getFollower(member)
 	previous := f.learnerID
 	if id == previous {
 		return
 	}
 	f.learnerID = id
 	if previous != raft.None {
-		g.changeRaftMember(raftpb.ConfChangeRemoveNode, previous)
+		g.configurator.changeRaftMember(raftpb.ConfChangeRemoveNode, previous)
 	}
 	if id != raft.None {
-		g.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
+		g.configurator.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
 		g.raft.ReportUnreachable(member.id)
 	}
 }
@@ -138,19 +146,20 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 	}
 	if g.lock() {
 		if g.isLeader() {
-			g.setLearner(from, cmp.Or(request.LearnerId, request.Sender.Incarnation)|minLearnerID)
+			g.rejoiner.setLearner(from, cmp.Or(request.LearnerId, request.Sender.Incarnation)|minLearnerID)
 		}
 		g.unlock()
 	}
-	index, err := g.commitControlEntry(ctx, rpc.NoMutation, &wire.CommandBatch{})
+	index, err := g.proposer.commitControlEntry(ctx, rpc.NoMutation, &wire.CommandBatch{})
 	return &wire.AddLearnerResponse{BarrierIndex: index}, err
 }
 
 // requestBarrier asks leader to replicate to this learner. A failure is retried in the next round.
 // It returns when ctx ends, but a later response still counts.
-func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
+func (r *rejoiner) requestBarrier(ctx context.Context, leader *peer) {
+	g := r.group
 	g.mutex.Lock()
-	learnerID, isDue := g.learnerID, g.isHeld.Load() && !g.isRetired && !g.isVoter
+	learnerID, isDue := r.learnerID, g.replica.isHeld.Load() && !g.replica.isRetired && !r.isVoter
 	g.mutex.Unlock()
 	if !isDue {
 		return
@@ -164,8 +173,8 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 		defer cancel()
 		response, err := wire.AddLearner.Call(callCtx, g.node.config.Pool, leader.getAddress(), request)
 		if err == nil && g.lock() {
-			if !g.isVoter && g.barrierIndex == 0 && g.learnerID == learnerID {
-				g.barrierIndex = response.BarrierIndex
+			if !r.isVoter && r.barrierIndex == 0 && r.learnerID == learnerID {
+				r.barrierIndex = response.BarrierIndex
 			}
 			g.unlock()
 		}
@@ -176,54 +185,9 @@ func (g *Group) requestBarrier(ctx context.Context, leader *peer) {
 	}
 }
 
-func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
-	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
-	response.FeatureLevel = n.sender.FeatureLevel
-	if err := n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()); err != nil {
-		return nil, err
-	}
-	response.ClusterId, response.SettingsDigest = n.sender.ClusterId, n.sender.SettingsDigest
-	if stored := n.getView().stored; isDiscardedBy(request.Topology, stored) {
-		response.Topology = stored // It stops the caller, whose admission may be lost too.
-		return response, nil
-	}
-	if n.findMember(caller.Name) != nil {
-		n.adoptTopology(request.Topology)
-	}
-	from, err := n.identifySender(caller, request.Sender)
-	if err = cmp.Or(err, n.checkLineage(caller.Name, request.Topology)); err != nil {
-		return nil, err
-	}
-	for index := range n.GetTopology().Groups {
-		g := n.Group(uint32(index))
-		g.mutex.Lock()
-		response.Groups = append(response.Groups, g.getReport())
-		g.mutex.Unlock()
-	}
-	// The topology is read last, so that it explains any replica that was deleted before its report.
-	response.Topology, response.RecordedVersion = n.getView().stored, n.membership.recordedVersion.Load()
-	// The sender may be the server that this one's own survey waits for.
-	if from.surveyingIncarnation.Swap(request.Sender.Incarnation) != request.Sender.Incarnation {
-		n.rejoin.wake.notify()
-	}
-	return response, nil
-}
-
-func (g *Group) getReport() *wire.GroupReport {
-	last := g.log.getLastPosition()
-	return &wire.GroupReport{
-		Term: g.term, LastIndex: last.index, LastTerm: last.term, Voters: g.lastConfiguration.voters,
-		Leader: g.isLeader(), Candidate: g.softState.RaftState == raft.StateCandidate, Empty: g.isEmpty,
-	}
-}
-
-func getLastPosition(report *wire.GroupReport) position {
-	return position{term: report.LastTerm, index: report.LastIndex}
-}
-
 func (n *Node) listRejoiningGroups(view *membershipView) (groups []*Group) {
 	for index := range uint32(len(view.Groups)) {
-		if g := n.Group(index); view.isAssigned(index) && !g.checkLocked(g.hasRejoined) {
+		if g := n.Group(index); view.isAssigned(index) && !g.checkLocked(g.rejoiner.hasRejoined) {
 			groups = append(groups, g)
 		}
 	}
@@ -271,10 +235,10 @@ func (n *Node) rejoinGroups() {
 			err := current.checkComplete(g)
 			switch {
 			case err == nil && previous.isConsistent(current, g):
-				err = g.applySurvey(current)
+				err = g.rejoiner.applySurvey(current)
 			case err == nil && (previous.view == nil || previous.checkComplete(g) != nil):
 				interval = 0
-			case err != nil && current.isOfNewGroup(g) && g.applySurvey(current) == nil:
+			case err != nil && current.isOfNewGroup(g) && g.rejoiner.applySurvey(current) == nil:
 				err = nil
 			}
 			blocker = cmp.Or(blocker, err)
@@ -291,13 +255,6 @@ func (n *Node) rejoinGroups() {
 	}
 }
 
-// checkLocked evaluates condition with the group locked.
-func (g *Group) checkLocked(condition func() bool) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return condition()
-}
-
 func (n *Node) getRejoinBlocker() error {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
@@ -310,102 +267,11 @@ func (n *Node) setRejoinBlocker(blocker error) {
 	n.rejoin.blocker = blocker
 }
 
-// survey is one round of requests.
-type survey struct {
-	// view is what this server knew before it sent them.
-	view *membershipView
-	// isOfAllPeers is set if an operator had declared servers lost, so that every peer was asked.
-	isOfAllPeers bool
-	// responses and failures are by name. A lost member that gave no response is in neither.
-	responses map[string]*wire.SurveyResponse
-	failures  map[string]error
-}
-
-// checkComplete returns the failures of the holders of g.
-func (s survey) checkComplete(g *Group) error {
-	var failures []error
-	for _, name := range topology.ListHolders(getAssignment(s.view.Topology, g.index)) {
-		failures = append(failures, s.failures[name])
-	}
-	return errors.Join(failures...)
-}
-
-// isConsistent reports whether all holders of g ran at once at some moment between two surveys.
-// Otherwise an entry could move between restarting servers and be missing from every response.
-func (s survey) isConsistent(next survey, g *Group) bool {
-	return s.view != nil && s.hasAssignment(next.view, g) && s.checkComplete(g) == nil &&
-		!slices.ContainsFunc(topology.ListHolders(next.view.Groups[g.index]), func(name string) bool {
-			return s.responses[name].GetIncarnation() != next.responses[name].GetIncarnation()
-		})
-}
-
-// hasAssignment reports whether the survey began with the assignment that g has in view.
-func (s survey) hasAssignment(view *membershipView, g *Group) bool {
-	assignment := getAssignment(s.view.Topology, g.index)
-	return assignment != nil && assignment.Version == view.Groups[g.index].Version
-}
-
-// surveyPeers asks the holders of groups for their reports, and each leader among them for a barrier. For group 0 it
-// asks every peer, because the holders that this server knows may be gone. So it does for a recovery.
-func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
-	ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, surveyRoundTripCount))
-	defer cancel()
-	result := survey{view: view, responses: map[string]*wire.SurveyResponse{}, failures: map[string]error{}}
-	result.isOfAllPeers = len(n.listLostMembers()) > 0
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, p := range view.peerList {
-		if !result.isOfAllPeers && !slices.ContainsFunc(groups, func(g *Group) bool { return g.index == 0 || topology.IsHolder(view.Groups[g.index], p.name) }) {
-			continue
-		}
-		calls.Go(func() {
-			response, err := n.surveyPeer(ctx, view, p)
-			for _, g := range groups {
-				if err == nil && response.Groups[g.index].Leader {
-					calls.Go(func() { g.requestBarrier(ctx, p) })
-				}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				result.responses[p.name] = response
-			} else if !n.isLost(p.name) {
-				result.failures[p.name] = fmt.Errorf("no report from metadata server %s: %w", p.name, err)
-			}
-		})
-	}
-	calls.Wait()
-	return result
-}
-
-func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*wire.SurveyResponse, error) {
-	request := &wire.SurveyRequest{Sender: n.sender, Topology: view.stored}
-	response, err := n.callSurvey(ctx, p, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := n.checkPeerIdentity(p.name, response.ClusterId, response.SettingsDigest); err != nil {
-		return nil, err
-	}
-	if isDiscardedBy(view.stored, response.Topology) {
-		n.adoptTopology(response.Topology)
-		return nil, n.newStoppedError()
-	}
-	if response.Name != p.name || len(response.Groups) < len(view.Groups) || len(response.Groups) > max(len(view.Groups), len(response.Topology.GetGroups())) {
-		return nil, errcode.New(errcode.InvalidArgument, "the server at %s is %q with %d groups, expected %q with %d",
-			p.getAddress(), response.Name, len(response.Groups), p.name, len(view.Groups))
-	}
-	if response.Layout != n.config.Layout {
-		return nil, errcode.New(errcode.InvalidArgument, "its layout is %q, but this server's is %q", response.Layout, n.config.Layout)
-	}
-	n.adoptTopology(response.Topology)
-	return response, n.checkLineage(p.name, response.Topology)
-}
-
 // finishSurvey applies the second of two consistent surveys, or returns why the group cannot use it.
-func (g *Group) finishSurvey(s survey) error {
+func (r *rejoiner) finishSurvey(s survey) error {
+	g := r.group
 	n, holders := g.node, topology.ListHolders(s.view.Groups[g.index])
-	if g.hasRejoined() || !g.isHeld.Load() || g.isRetired || !s.hasAssignment(n.getView(), g) {
+	if r.hasRejoined() || !g.replica.isHeld.Load() || g.replica.isRetired || !s.hasAssignment(n.getView(), g) {
 		return nil
 	}
 	if !slices.Contains(holders, n.self.name) {
@@ -413,7 +279,7 @@ func (g *Group) finishSurvey(s survey) error {
 	}
 	var floor position
 	var highestTerm uint64
-	best := g.getReport()
+	best := r.getReport()
 	reports := map[string]*wire.GroupReport{n.self.name: best}
 	for _, name := range holders {
 		if s.responses[name] == nil {
@@ -425,7 +291,7 @@ func (g *Group) finishSurvey(s survey) error {
 			return fmt.Errorf("group %d is catching up from metadata server %s", g.index, name)
 		}
 		// A holder that is no voter cannot campaign, so nobody might reach its position.
-		if slices.Contains(g.resolveVoters(report.Voters), name) && getLastPosition(report).reaches(floor) {
+		if slices.Contains(g.configurator.resolveVoters(report.Voters), name) && getLastPosition(report).reaches(floor) {
 			floor = getLastPosition(report)
 		}
 		if getLastPosition(report).reaches(getLastPosition(best)) {
@@ -433,7 +299,7 @@ func (g *Group) finishSurvey(s survey) error {
 		}
 		reports[name], highestTerm = report, max(highestTerm, report.Term)
 	}
-	voters := g.resolveVoters(best.Voters)
+	voters := g.configurator.resolveVoters(best.Voters)
 	// If even the best log has a voter that is no holder, all holders have lost the end of a move.
 	isObsolete := len(topology.Exclude(voters, holders...)) > 0
 	if isObsolete {
@@ -444,20 +310,20 @@ func (g *Group) finishSurvey(s survey) error {
 	if emptyMembers = slices.DeleteFunc(emptyMembers, n.isLost); 2*len(emptyMembers) >= len(voters) {
 		return newEmptyMajorityError(emptyMembers)
 	}
-	if isRecovery && !g.isVoter {
-		if err := g.prepareRecovery(s, isObsolete); err != nil {
+	if isRecovery && !r.isVoter {
+		if err := g.recovery.prepare(s, isObsolete); err != nil {
 			return err
 		}
 		highestTerm = max(highestTerm, n.selectRecoveryTerm(g.log.getLastPosition().term))
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
-	g.voteFloor = floor
-	if !g.isVoter {
-		g.isVoter = true
+	r.voteFloor = floor
+	if !r.isVoter {
+		r.isVoter = true
 		g.raiseTerm(max(g.term, highestTerm) + 1)
 		g.restartRaft()
-		g.writeRecords(nil)
-		g.scheduleEarlyCampaign()
+		g.writer.writeRecords(nil)
+		g.elector.scheduleEarlyCampaign()
 		g.logger.Info("rejoined after a survey", "term", g.term, "floor_term", floor.term, "floor_index", floor.index)
 	}
 	return nil

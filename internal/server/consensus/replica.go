@@ -18,8 +18,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
-// replicaState is written with the group locked.
-type replicaState struct {
+// replicaLifecycle creates, retires and deletes the replica. It is written with the group locked.
+type replicaLifecycle struct {
+	group *Group
 	// isHeld is set while the replica exists. Only the apply goroutine changes it.
 	isHeld atomic.Bool
 	// isReadable is cleared when the replica is deleted, until a new one has caught up. So the state that local reads
@@ -31,9 +32,6 @@ type replicaState struct {
 	wasRetired atomic.Bool
 	// deletedIndex is the highest applied index at which the replica was deleted.
 	deletedIndex uint64
-	// learnerID is the replica's Raft ID until it has rejoined. Each replica has its own, because a leader
-	// remembers what a learner has acknowledged.
-	learnerID uint64
 	// topologyChanged wakes the apply goroutine.
 	topologyChanged signal
 }
@@ -45,10 +43,10 @@ const minLearnerID = 1 << 62
 func newLearnerID() uint64 { return rand.Uint64()>>2 | minLearnerID }
 
 // HasReplica reports whether this server can answer reads of the group.
-func (g *Group) HasReplica() bool { return g.isReadable.Load() }
+func (g *Group) HasReplica() bool { return g.replica.isReadable.Load() }
 
 // HasLeaderContact reports whether this server has a replica that is in contact with its leader.
-func (g *Group) HasLeaderContact() bool { return g.HasReplica() && g.hadLeaderContact.Load() }
+func (g *Group) HasLeaderContact() bool { return g.HasReplica() && g.health.hadLeaderContact.Load() }
 
 // HasPermanentReplica is HasReplica, except while the group moves away from this server or the replica has no contact
 // with its leader. Such a replica can stay stale for any time, so the caller should ask another server.
@@ -57,36 +55,37 @@ func (g *Group) HasPermanentReplica() bool {
 }
 
 // isAssigned reports whether the newest known topology gives this server a replica.
-func (g *Group) isAssigned() bool { return g.node.getView().isAssigned(g.index) }
+func (r *replicaLifecycle) isAssigned() bool { return r.group.node.getView().isAssigned(r.group.index) }
 
-// openReplica keeps a replica that is no longer assigned from answering, until followTopology deletes it.
-func (g *Group) openReplica() {
-	g.isReadable.Store(g.isAssigned())
-	g.isHeld.Store(g.isAssigned() || g.log.getLastIndex() > 0)
+// open keeps a replica that is no longer assigned from answering, until followTopology deletes it.
+func (r *replicaLifecycle) open() {
+	r.isReadable.Store(r.isAssigned())
+	r.isHeld.Store(r.isAssigned() || r.group.log.getLastIndex() > 0)
 }
 
 // followTopology creates, retires or deletes the replica. It runs on the apply goroutine.
-func (g *Group) followTopology() error {
+func (r *replicaLifecycle) followTopology() error {
+	g := r.group
 	if !g.lock() {
 		return nil
 	}
 	view, isDeleted := g.node.getView(), false
 	switch isAssigned := view.isAssigned(g.index); {
-	case isAssigned && g.isRetired:
-		g.isRetired, g.isSuperseded = false, false
+	case isAssigned && r.isRetired:
+		r.isRetired, r.isSuperseded = false, false
 		g.node.rejoin.wake.notify()
-	case isAssigned == g.isHeld.Load():
+	case isAssigned == r.isHeld.Load():
 	case isAssigned:
-		g.isHeld.Store(true)
-		g.isEmpty = !g.node.membership.isInitialized.Load()
+		r.isHeld.Store(true)
+		g.rejoiner.isEmpty = !g.node.membership.isInitialized.Load()
 		g.node.rejoin.wake.notify()
 		g.logger.Info("created a replica")
-	case !g.isRetired:
-		g.retireReplica()
+	case !r.isRetired:
+		r.retire()
 		g.node.membership.replicaRetired.notify()
-	case g.isSuperseded && g.node.isRecorded(view):
+	case r.isSuperseded && g.node.isRecorded(view):
 		// A server that forgot both its log and why would be stale, and nobody could tell.
-		g.resetReplica()
+		r.reset()
 		isDeleted = true
 	}
 	g.unlock()
@@ -97,27 +96,29 @@ func (g *Group) followTopology() error {
 	return g.store.Clear()
 }
 
-// retireReplica makes the replica a learner that no leader knows.
-func (g *Group) retireReplica() {
-	g.isReadable.Store(false)
-	g.wasRetired.Store(true)
-	g.isRetired, g.learnerID, g.voterState = true, newLearnerID(), voterState{isEmpty: g.isEmpty}
+// retire makes the replica a learner that no leader knows.
+func (r *replicaLifecycle) retire() {
+	g := r.group
+	r.isReadable.Store(false)
+	r.wasRetired.Store(true)
+	r.isRetired, g.rejoiner.learnerID, g.rejoiner.voterState = true, newLearnerID(), voterState{isEmpty: g.rejoiner.isEmpty}
 	g.restartRaft()
-	g.rejectProposals(0, g.newNotLeaderError())
-	g.rejectReads(math.MaxUint64, g.newNotLeaderError())
+	g.proposer.rejectProposals(0, g.newNotLeaderError())
+	g.reads.rejectReads(math.MaxUint64, g.newNotLeaderError())
 }
 
-// resetReplica makes a retired replica forget all but the term and the vote.
-func (g *Group) resetReplica() {
-	g.isHeld.Store(false)
-	g.isLagging.Store(false)
-	g.isRetired, g.isSuperseded, g.deletedIndex = false, false, max(g.deletedIndex, g.appliedIndex)
-	g.voterState, g.lagState, g.appliedConfiguration = voterState{}, lagState{}, configuration{}
+// reset makes a retired replica forget all but the term and the vote.
+func (r *replicaLifecycle) reset() {
+	g := r.group
+	r.isHeld.Store(false)
+	g.health.isLagging.Store(false)
+	r.isRetired, r.isSuperseded, r.deletedIndex = false, false, max(r.deletedIndex, g.appliedIndex)
+	g.rejoiner.voterState, g.health.lagState, g.configurator.appliedConfiguration = voterState{}, lagState{}, configuration{}
 	g.log.reset(position{})
 	g.adoptStorePosition(0, 0)
 	g.restartRaft()
-	g.rejectProposals(0, g.newNotLeaderError())
-	g.rejectReads(math.MaxUint64, g.newNotLeaderError())
+	g.proposer.rejectProposals(0, g.newNotLeaderError())
+	g.reads.rejectReads(math.MaxUint64, g.newNotLeaderError())
 }
 
 // runReplicaRelease asks the holders of each retired replica's group for their reports, until it is deleted.
@@ -125,7 +126,7 @@ func (n *Node) runReplicaRelease() {
 	for {
 		var retry <-chan time.Time
 		groups := slices.DeleteFunc(slices.Clone(n.getGroups()), func(g *Group) bool {
-			return !g.checkLocked(func() bool { return g.isRetired && !g.isSuperseded })
+			return !g.checkLocked(func() bool { return g.replica.isRetired && !g.replica.isSuperseded })
 		})
 		if len(groups) > 0 {
 			n.releaseReplicas(groups)
@@ -153,9 +154,9 @@ func (n *Node) releaseReplicas(groups []*Group) {
 			response, err := n.surveyPeer(ctx, view, p)
 			for _, g := range groups {
 				if err == nil && response.Groups[g.index].Leader && g.lock() {
-					g.isSuperseded = g.isRetired && getLastPosition(response.Groups[g.index]).reaches(g.log.getLastPosition())
+					g.replica.isSuperseded = g.replica.isRetired && getLastPosition(response.Groups[g.index]).reaches(g.log.getLastPosition())
 					g.mutex.Unlock()
-					g.topologyChanged.notify()
+					g.replica.topologyChanged.notify()
 				}
 			}
 		})
@@ -164,8 +165,9 @@ func (n *Node) releaseReplicas(groups []*Group) {
 }
 
 // admitReads makes a new replica readable once it has caught up.
-func (g *Group) admitReads() {
-	if !g.isReadable.Load() && g.hasRejoined() && g.appliedIndex >= max(g.deletedIndex, g.barrierIndex) {
-		g.isReadable.Store(true)
+func (r *replicaLifecycle) admitReads() {
+	g := r.group
+	if !r.isReadable.Load() && g.rejoiner.hasRejoined() && g.appliedIndex >= max(r.deletedIndex, g.rejoiner.barrierIndex) {
+		r.isReadable.Store(true)
 	}
 }

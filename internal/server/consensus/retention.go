@@ -47,8 +47,9 @@ func (n *Node) initializeArchive(fs vfs.FS) {
 	}
 }
 
-// retentionState is what a replica knows about its peers' progress.
-type retentionState struct {
+// logRetention is what a replica knows about its peers' progress.
+type logRetention struct {
+	group *Group
 	// reportedIndices holds the commit indices in each peer's last two statuses, the older first.
 	reportedIndices map[string][2]uint64
 	// releasedIndex is an index that every peer has on disk. The newer report may precede the sync. A wrong
@@ -64,26 +65,27 @@ type retentionState struct {
 func (n *Node) recordPeerProgress(view *membershipView, statuses map[string]*wire.ConsensusStatus) {
 	for index, assignment := range view.Groups {
 		peerNames := slices.DeleteFunc(listNames(view.members), func(name string) bool { return !n.sharesGroup(assignment, name) })
-		n.Group(uint32(index)).recordPeerProgress(peerNames, statuses)
+		n.Group(uint32(index)).retention.recordPeerProgress(peerNames, statuses)
 	}
 	n.archive.peersPolled.notify()
 }
 
-func (g *Group) recordPeerProgress(peerNames []string, statuses map[string]*wire.ConsensusStatus) {
+func (r *logRetention) recordPeerProgress(peerNames []string, statuses map[string]*wire.ConsensusStatus) {
+	g := r.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	previous := g.reportedIndices
-	g.reportedIndices, g.releasedIndex, g.hasLaggingPeer = map[string][2]uint64{}, math.MaxUint64, false
+	previous := r.reportedIndices
+	r.reportedIndices, r.releasedIndex, r.hasLaggingPeer = map[string][2]uint64{}, math.MaxUint64, false
 	for _, name := range peerNames {
 		indices := previous[name]
 		if status := g.findStatus(statuses[name]); status != nil {
 			indices = [2]uint64{indices[1], status.CommitIndex}
 		}
-		g.reportedIndices[name] = indices
-		g.releasedIndex = min(g.releasedIndex, indices[0], indices[1])
-		g.hasLaggingPeer = g.hasLaggingPeer || indices[1] < g.polledIndex
+		r.reportedIndices[name] = indices
+		r.releasedIndex = min(r.releasedIndex, indices[0], indices[1])
+		r.hasLaggingPeer = r.hasLaggingPeer || indices[1] < r.polledIndex
 	}
-	g.polledIndex = g.appliedIndex
+	r.polledIndex = g.appliedIndex
 }
 
 // findStatus returns the group's part of a peer's status, or nil.
@@ -95,24 +97,25 @@ func (g *Group) findStatus(status *wire.ConsensusStatus) *wire.RaftGroupStatus {
 }
 
 // getMemoryShare returns the group's part of Config.LogRetentionBytes.
-func (g *Group) getMemoryShare() int {
-	return g.node.config.LogRetentionBytes / g.node.getView().replicaCount
+func (r *logRetention) getMemoryShare() int {
+	return r.group.node.config.LogRetentionBytes / r.group.node.getView().replicaCount
 }
 
 // compactLog drops old applied entries from memory, unless they may have to be archived. Without the archive,
 // a leader keeps more of them for a peer that is catching up, which would otherwise need another snapshot
 // as soon as it has installed one.
-func (g *Group) compactLog() {
-	index := g.log.findSuffix(g.appliedIndex, g.getMemoryShare())
+func (r *logRetention) compactLog() {
+	g := r.group
+	index := g.log.findSuffix(g.appliedIndex, r.getMemoryShare())
 	if base := g.log.getBaseIndex(); !g.node.archive.isSuspended.Load() {
-		index = min(index, max(g.releasedIndex, g.archivedIndex, g.log.findSuffix(g.appliedIndex, maxUnarchivedBytes)))
+		index = min(index, max(r.releasedIndex, r.archivedIndex, g.log.findSuffix(g.appliedIndex, maxUnarchivedBytes)))
 	} else if index > base && g.isLeader() {
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if received := max(progress.Match, progress.PendingSnapshot); received >= base && g.isResponding(id) {
+			if received := max(progress.Match, progress.PendingSnapshot); received >= base && g.replicator.isResponding(id) {
 				index = min(index, received)
 			}
 		})
-		index = max(index, g.log.findSuffix(g.appliedIndex, g.getMemoryShare()*catchUpRetentionFactor))
+		index = max(index, g.log.findSuffix(g.appliedIndex, r.getMemoryShare()*catchUpRetentionFactor))
 	}
 	g.log.compact(index)
 }
@@ -135,7 +138,7 @@ func (n *Node) trimArchive() {
 	}
 	for _, g := range n.getGroups() {
 		g.mutex.Lock()
-		limits.ReleasedIndices[g.index] = g.releasedIndex
+		limits.ReleasedIndices[g.index] = g.retention.releasedIndex
 		g.mutex.Unlock()
 	}
 	byteCount, err := n.archive.Trim(limits)
@@ -160,7 +163,7 @@ func (n *Node) archiveEntries(minRunBytes int) {
 	}
 	err := n.archive.Write(func(writer logarchive.Writer) error {
 		for _, g := range n.getGroups() {
-			for _, run := range g.takeRuns(writer.GetLastIndex(g.index), minRunBytes) {
+			for _, run := range g.retention.takeRuns(writer.GetLastIndex(g.index), minRunBytes) {
 				if err := writer.AppendRun(logarchive.Range{Group: g.index, After: run.Index, Last: run.Commit}, wire.MustMarshal(run)); err != nil {
 					return err
 				}
@@ -174,17 +177,18 @@ func (n *Node) archiveEntries(minRunBytes int) {
 }
 
 // takeRuns returns the entries to archive after lastArchivedIndex, as appends that commit what they carry.
-func (g *Group) takeRuns(lastArchivedIndex uint64, minRunBytes int) (runs []*wire.RaftMessage) {
+func (r *logRetention) takeRuns(lastArchivedIndex uint64, minRunBytes int) (runs []*wire.RaftMessage) {
+	g := r.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	after := max(lastArchivedIndex, g.releasedIndex, g.log.getBaseIndex())
-	for g.hasLaggingPeer && after < g.appliedIndex && g.log.measureBytes(after, g.appliedIndex) >= min(minRunBytes, g.getMemoryShare()) {
+	after := max(lastArchivedIndex, r.releasedIndex, g.log.getBaseIndex())
+	for r.hasLaggingPeer && after < g.appliedIndex && g.log.measureBytes(after, g.appliedIndex) >= min(minRunBytes, r.getMemoryShare()) {
 		entries, _ := g.log.Entries(after+1, g.appliedIndex+1, chunkBytes) // The range is in memory.
 		run := &wire.RaftMessage{Group: g.index, Index: after, LogTerm: g.log.getPosition(after).term, Commit: after + uint64(len(entries))}
 		for _, entry := range entries {
 			run.Entries = append(run.Entries, encodeEntry(entry))
 		}
-		runs, after, g.archivedIndex = append(runs, run), run.Commit, run.Commit
+		runs, after, r.archivedIndex = append(runs, run), run.Commit, run.Commit
 	}
 	return runs
 }

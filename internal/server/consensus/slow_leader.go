@@ -25,6 +25,13 @@ const (
 	firstCommitTicks = 2 * maxVoteWriteTicks
 )
 
+// slowLeaderDetector replaces a leader whose read indices are late.
+type slowLeaderDetector struct {
+	group *Group
+	slowLeaderState
+}
+
+// slowLeaderState is reset in each term.
 type slowLeaderState struct {
 	// observedTerm was first seen at termStartTick.
 	observedTerm, termStartTick uint64
@@ -34,35 +41,36 @@ type slowLeaderState struct {
 	isReplacingLeader bool
 }
 
-func (g *Group) tickSlowLeader() {
-	if g.observedTerm != g.term {
-		g.slowLeaderState = slowLeaderState{observedTerm: g.term, termStartTick: g.tickCount}
+func (d *slowLeaderDetector) tick() {
+	g := d.group
+	if d.observedTerm != g.term {
+		d.slowLeaderState = slowLeaderState{observedTerm: g.term, termStartTick: g.tickCount}
 	}
-	isTermStarting := g.log.getPosition(g.commitIndex).term != g.term && g.tickCount-g.termStartTick < firstCommitTicks
-	if !g.isConfirmationLate() || isTermStarting || !g.hasRejoined() || !g.raftMembers[g.getRaftID()] {
-		g.nextAttemptTick, g.isReplacingLeader = 0, false
+	isTermStarting := g.log.getPosition(g.commitIndex).term != g.term && g.tickCount-d.termStartTick < firstCommitTicks
+	if !g.health.isConfirmationLate() || isTermStarting || !g.rejoiner.hasRejoined() || !g.configurator.raftMembers[g.rejoiner.getRaftID()] {
+		d.nextAttemptTick, d.isReplacingLeader = 0, false
 		return
 	}
-	switch g.nextAttemptTick {
+	switch d.nextAttemptTick {
 	case 0:
-		g.nextAttemptTick = g.tickCount + slowLeaderTicks + rand.Uint64N(replacementIntervalTicks)
+		d.nextAttemptTick = g.tickCount + slowLeaderTicks + rand.Uint64N(replacementIntervalTicks)
 	case g.tickCount + fastLinkTicks:
-		for _, p := range g.listOtherVoters() {
+		for _, p := range d.listOtherVoters() {
 			g.node.config.Pool.ProbeServer(p.getAddress(), rpc.RoleMeta)
 		}
 	case g.tickCount:
-		g.nextAttemptTick += replacementIntervalTicks + rand.Uint64N(replacementIntervalTicks)
+		d.nextAttemptTick += replacementIntervalTicks + rand.Uint64N(replacementIntervalTicks)
 		// Without a leader, Raft's own timeouts apply.
-		if g.isReplacingLeader = g.hasFastQuorum(); g.isReplacingLeader && g.leadership.Load().leader != nil {
+		if d.isReplacingLeader = d.hasFastQuorum(); d.isReplacingLeader && g.leadership.Load().leader != nil {
 			_ = g.raft.Campaign()
 		}
 	}
 }
 
 // listOtherVoters omits this server and the last leader.
-func (g *Group) listOtherVoters() (voters []*peer) {
-	for _, f := range g.followers {
-		if f.isVoter && f.id != g.lastLeaderID {
+func (d *slowLeaderDetector) listOtherVoters() (voters []*peer) {
+	for _, f := range d.group.replicator.followers {
+		if f.isVoter && f.id != d.group.lastLeaderID {
 			voters = append(voters, f.peer)
 		}
 	}
@@ -70,20 +78,20 @@ func (g *Group) listOtherVoters() (voters []*peer) {
 }
 
 // hasFastQuorum reports whether this server and the other voters that have answered the last ping are a quorum.
-func (g *Group) hasFastQuorum() bool {
+func (d *slowLeaderDetector) hasFastQuorum() bool {
 	fastCount := 1
-	for _, p := range g.listOtherVoters() {
+	for _, p := range d.listOtherVoters() {
 		// ProbeServer may have shared an earlier ping.
-		if time.Since(g.node.config.Pool.GetServerStatus(p.getAddress(), rpc.RoleMeta).AcknowledgedTime) <= fastLinkTicks*tickInterval+timing.ProbeInterval {
+		if time.Since(d.group.node.config.Pool.GetServerStatus(p.getAddress(), rpc.RoleMeta).AcknowledgedTime) <= fastLinkTicks*tickInterval+timing.ProbeInterval {
 			fastCount++
 		}
 	}
-	return fastCount > g.voterCount/2
+	return fastCount > d.group.configurator.voterCount/2
 }
 
 // forgetSlowLeader precedes a request for a vote, which Raft ignores while it hears from a leader.
-func (g *Group) forgetSlowLeader() {
-	if g.isReplacingLeader && g.observedTerm == g.term {
-		_ = g.raft.ForgetLeader()
+func (d *slowLeaderDetector) forgetSlowLeader() {
+	if d.isReplacingLeader && d.observedTerm == d.group.term {
+		_ = d.group.raft.ForgetLeader()
 	}
 }

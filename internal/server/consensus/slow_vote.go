@@ -14,28 +14,23 @@ import (
 // slowVoteTicks is the age of a pending vote from which its replica ignores pre-votes.
 const slowVoteTicks = electionTicks / 2
 
-type slowVoteState struct {
-	// voteWaitEndTick is when the election timeout of the current campaign starts.
-	voteWaitEndTick uint64
-}
-
 func hasWriteTicks(m *wire.RaftMessage) bool {
 	kind := getType(m)
 	return kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgTimeoutNow
 }
 
 // getReportedWriteTicks includes the other voters in a transfer, whose target campaigns without a pre-vote.
-func (g *Group) getReportedWriteTicks(m *wire.RaftMessage) uint64 {
-	ownTicks := max(g.lastWriteTicks, g.getWriteAge())
+func (e *elector) getReportedWriteTicks(m *wire.RaftMessage) uint64 {
+	ownTicks := max(e.group.writer.lastWriteTicks, e.group.writer.getWriteAge())
 	if getType(m) == raftpb.MsgTimeoutNow {
-		return max(ownTicks, g.getSlowestVoterWriteTicks())
+		return max(ownTicks, e.getSlowestVoterWriteTicks())
 	}
 	return ownTicks
 }
 
-func (g *Group) getSlowestVoterWriteTicks() (writeTicks uint64) {
-	for _, f := range g.followers {
-		if f.isVoter && g.isResponding(f.id) {
+func (e *elector) getSlowestVoterWriteTicks() (writeTicks uint64) {
+	for _, f := range e.group.replicator.followers {
+		if f.isVoter && e.group.replicator.isResponding(f.id) {
 			writeTicks = max(writeTicks, f.writeTicks)
 		}
 	}
@@ -43,18 +38,18 @@ func (g *Group) getSlowestVoterWriteTicks() (writeTicks uint64) {
 }
 
 // startVoteWait allows for two writes, because a vote can wait for the sync before its own.
-func (g *Group) startVoteWait() {
-	voteTicks := 2 * min(g.getSlowestVoterWriteTicks(), maxVoteWriteTicks/2)
-	g.voteWaitEndTick = g.tickCount + max(voteTicks, electionTicks) - electionTicks
+func (e *elector) startVoteWait() {
+	voteTicks := 2 * min(e.getSlowestVoterWriteTicks(), maxVoteWriteTicks/2)
+	e.voteWaitEndTick = e.group.tickCount + max(voteTicks, electionTicks) - electionTicks
 }
 
 // isAwaitingSlowVote reports whether the election timeout is suspended.
-func (g *Group) isAwaitingSlowVote() bool {
-	return g.softState.RaftState == raft.StateCandidate && g.tickCount < g.voteWaitEndTick
+func (e *elector) isAwaitingSlowVote() bool {
+	return e.group.softState.RaftState == raft.StateCandidate && e.group.tickCount < e.voteWaitEndTick
 }
 
 // isWritingSlowVote reports whether a pre-vote is ignored. Its grant would follow the pending vote, and end the term
 // that this vote decides.
-func (g *Group) isWritingSlowVote() bool {
-	return g.vote != raft.None && g.isElectionAwaitingSync() && g.getWriteAge() >= slowVoteTicks
+func (e *elector) isWritingSlowVote() bool {
+	return e.group.vote != raft.None && e.isAwaitingSync() && e.group.writer.getWriteAge() >= slowVoteTicks
 }

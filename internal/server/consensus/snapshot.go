@@ -11,7 +11,8 @@ import (
 )
 
 // sendSnapshot streams the group's state to a peer, for as long as checkNeeded returns nil.
-func (g *Group) sendSnapshot(to *peer, term uint64, checkNeeded func() error) error {
+func (c *catchUpSender) sendSnapshot(to *peer, term uint64, checkNeeded func() error) error {
+	g := c.group
 	snapshot, err := g.store.NewSnapshot()
 	if err != nil {
 		return err
@@ -60,8 +61,9 @@ func (g *Group) sendSnapshot(to *peer, term uint64, checkNeeded func() error) er
 }
 
 // checkLeaderOf returns nil if this server still leads in term, and the peer still uses the Raft ID id.
-func (g *Group) checkLeaderOf(id, term uint64) error {
-	if !g.checkLocked(func() bool { return g.isLeader() && g.term == term && g.isResponding(id) }) {
+func (c *catchUpSender) checkLeaderOf(id, term uint64) error {
+	g := c.group
+	if !g.checkLocked(func() bool { return g.isLeader() && g.term == term && g.replicator.isResponding(id) }) {
 		return errcode.New(errcode.Conflict, "term %d has ended, or the peer has restarted", term)
 	}
 	return nil
@@ -98,18 +100,18 @@ func (n *Node) enqueueChunk(caller rpc.Peer, chunk *wire.SnapshotChunk, reply fu
 	}
 	defer g.mutex.Unlock()
 	select {
-	case g.chunks <- receivedChunk{chunk, from, reply}:
+	case g.applier.chunks <- receivedChunk{chunk, from, reply}:
 		return nil
 	default:
-		return errcode.New(errcode.Overloaded, "group %d has %d snapshot chunks queued", g.index, cap(g.chunks))
+		return errcode.New(errcode.Overloaded, "group %d has %d snapshot chunks queued", g.index, cap(g.applier.chunks))
 	}
 }
 
 // rejectChunks answers the queued chunks of a group that has stopped.
-func (g *Group) rejectChunks(err error) {
+func (a *applier) rejectChunks(err error) {
 	for {
 		select {
-		case chunk := <-g.chunks:
+		case chunk := <-a.chunks:
 			chunk.reply(err)
 		default:
 			return
@@ -142,11 +144,11 @@ func (r *snapshotReceiver) abortIfObsolete() {
 
 func (r *snapshotReceiver) addChunk(chunk receivedChunk) error {
 	g := r.group
-	if !g.isHeld.Load() {
+	if !g.replica.isHeld.Load() {
 		return errcode.New(errcode.Conflict, "metadata server %s has no replica of group %d", g.node.self.name, g.index)
 	}
 	if chunk.Index <= g.appliedIndex {
-		g.acknowledgeObsoleteSnapshot(chunk)
+		g.applier.acknowledgeObsoleteSnapshot(chunk)
 		return errcode.New(errcode.Conflict, "snapshot index %d is not above applied index %d", chunk.Index, g.appliedIndex)
 	}
 	if err := g.node.checkPrerequisite(chunk.from, chunk.Prerequisite); err != nil {
@@ -161,7 +163,7 @@ func (r *snapshotReceiver) addChunk(chunk receivedChunk) error {
 		return g.node.newStoppedError()
 	}
 	if chunk.Last {
-		g.finishSnapshot(chunk)
+		g.applier.finishSnapshot(chunk)
 	}
 	return nil
 }
@@ -187,11 +189,12 @@ func (r *snapshotReceiver) writeChunk(chunk receivedChunk) (err error) {
 	if err := r.restorer.Commit(); err != nil {
 		return err
 	}
-	return r.group.loadStoredConfiguration()
+	return r.group.configurator.loadStoredConfiguration()
 }
 
 // finishSnapshot moves the replica to the position of a snapshot that its store has installed.
-func (g *Group) finishSnapshot(chunk receivedChunk) {
+func (a *applier) finishSnapshot(chunk receivedChunk) {
+	g := a.group
 	if !g.lock() {
 		return
 	}
@@ -205,18 +208,19 @@ func (g *Group) finishSnapshot(chunk receivedChunk) {
 		// A leader of an earlier term may lack the snapshot's entries, and must not hear of them.
 		g.raiseTerm(chunk.Term)
 		g.restartRaft()
-		g.writeRecords(nil)
+		g.writer.writeRecords(nil)
 	}
-	g.rejections = append(g.rejections, rejection{g.takeCallbacks(g.log.getPosition(chunk.Index)), g.newNotLeaderError()})
-	g.releaseReads()
-	g.startLeaderTerm(chunk.LogTerm)
+	g.proposer.rejections = append(g.proposer.rejections, rejection{g.proposer.takeCallbacks(g.log.getPosition(chunk.Index)), g.newNotLeaderError()})
+	g.reads.releaseReads()
+	g.leaderTerm.start(chunk.LogTerm)
 	g.lastLeaderID = chunk.from.id
 	g.acknowledgeCommitIndex()
 }
 
 // acknowledgeObsoleteSnapshot reports the commit index to a leader that has missed an earlier report.
 // That leader sends no appends, only snapshots, and may be unable to commit without this replica.
-func (g *Group) acknowledgeObsoleteSnapshot(chunk receivedChunk) {
+func (a *applier) acknowledgeObsoleteSnapshot(chunk receivedChunk) {
+	g := a.group
 	if !g.lock() {
 		return
 	}

@@ -10,30 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
-const lagSampleTicks = 10
-
-// lagState compares the applied index with recent commit indices, so that the entries that are
-// merely in flight do not count as lag.
-type lagState struct {
-	// leaderCommitIndex is the highest commit index that a leader has announced, in an append or as a read index.
-	leaderCommitIndex uint64
-	// commitSamples holds the commit index at the last two samples, the older first.
-	commitSamples [2]uint64
-	// staleTickCount is the number of consecutive ticks as a leader with Node.isFirstGroupStale set.
-	staleTickCount int
-}
-
-func (g *Group) sampleLag() {
-	if g.tickCount%lagSampleTicks == 0 {
-		g.commitSamples = [2]uint64{g.commitSamples[1], max(g.commitIndex, g.leaderCommitIndex)}
-	}
-}
-
-func (g *Group) isCaughtUp() bool {
-	return g.hasRejoined() && g.hasLeaderContact() &&
-		g.appliedIndex >= max(g.commitSamples[0], g.barrierIndex) && g.log.getPosition(g.appliedIndex).term == g.term
-}
-
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
 	status := &wire.ConsensusStatus{Name: n.self.name, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
@@ -61,12 +37,12 @@ func (n *Node) GetStatus() *wire.ConsensusStatus {
 func (g *Group) getStatus() *wire.RaftGroupStatus {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isHeld.Load() && !g.isAssigned() {
+	if !g.replica.isHeld.Load() && !g.replica.isAssigned() {
 		return &wire.RaftGroupStatus{Absent: true}
 	}
 	status := &wire.RaftGroupStatus{
-		Term: g.term, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex, Voter: g.isVoter, CaughtUp: g.isCaughtUp(),
-		SettledVersion: g.appliedConfiguration.getSettledVersion(), RequestCount: g.requestCount,
+		Term: g.term, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex, Voter: g.rejoiner.isVoter, CaughtUp: g.health.isCaughtUp(),
+		SettledVersion: g.configurator.appliedConfiguration.getSettledVersion(), RequestCount: g.requestCount,
 	}
 	if leader := g.leadership.Load().leader; leader != nil {
 		status.Leader = leader.name

@@ -29,16 +29,16 @@ func (n *Node) runLearnerChecks() {
 	for range periodic.Ticks(n.ctx, reachabilityInterval) {
 		statuses := map[forwardingRoute]*wire.ConsensusStatus{}
 		for _, g := range n.getGroups() {
-			g.clearJoinedLearner()
-			switch learner, successor := g.findUnreachableLearner(statuses); {
+			g.transfer.clearJoinedLearner()
+			switch learner, successor := g.transfer.findUnreachableLearner(statuses); {
 			case learner == nil:
 				delete(detectionTimes, g)
 			case detectionTimes[g].IsZero():
 				detectionTimes[g] = time.Now()
 			case time.Since(detectionTimes[g]) >= unreachableLearnerDelay && time.Since(transferTimes[g]) >= learnerTransferInterval:
-				if g.transferForReachability(successor, "a server without a vote", []string{learner.name}) {
+				if g.transfer.transferForReachability(successor, "a server without a vote", []string{learner.name}) {
 					transferTimes[g] = time.Now()
-					g.unreachableLearner.Store(learner)
+					g.transfer.unreachableLearner.Store(learner)
 				}
 			}
 		}
@@ -47,15 +47,15 @@ func (n *Node) runLearnerChecks() {
 
 // findUnreachableLearner returns a running server that lacks its vote and does not answer this leader, and a successor
 // that it answers. The groups share the results of the calls in statuses.
-func (g *Group) findUnreachableLearner(statuses map[forwardingRoute]*wire.ConsensusStatus) (learner, successor *peer) {
-	for _, silent := range g.listSilentServers() {
-		successors := g.listSuccessors()
+func (t *leadershipTransfer) findUnreachableLearner(statuses map[forwardingRoute]*wire.ConsensusStatus) (learner, successor *peer) {
+	for _, silent := range t.listSilentServers() {
+		successors := t.listSuccessors()
 		for _, index := range rand.Perm(len(successors)) { // A fixed choice could lose every election.
 			route := forwardingRoute{proxy: successors[index], target: silent.peer}
 			if _, isKnown := statuses[route]; !isKnown {
-				statuses[route] = g.node.queryMembersThrough(route.proxy, []string{silent.name})[silent.name]
+				statuses[route] = t.group.node.queryMembersThrough(route.proxy, []string{silent.name})[silent.name]
 			}
-			if status := g.findReplicaStatus(statuses[route]); status != nil && (!status.Voter || !silent.isVoter) && g.canKeepLeadership(route.proxy) {
+			if status := t.findReplicaStatus(statuses[route]); status != nil && (!status.Voter || !silent.isVoter) && t.canKeepLeadership(route.proxy) {
 				return route.target, route.proxy
 			}
 		}
@@ -64,7 +64,8 @@ func (g *Group) findUnreachableLearner(statuses map[forwardingRoute]*wire.Consen
 }
 
 // findReplicaStatus returns nil if status is nil, or its server has no replica of the group.
-func (g *Group) findReplicaStatus(status *wire.ConsensusStatus) *wire.RaftGroupStatus {
+func (t *leadershipTransfer) findReplicaStatus(status *wire.ConsensusStatus) *wire.RaftGroupStatus {
+	g := t.group
 	if groups := status.GetGroups(); int(g.index) < len(groups) && !groups[g.index].Absent {
 		return groups[g.index]
 	}
@@ -72,13 +73,14 @@ func (g *Group) findReplicaStatus(status *wire.ConsensusStatus) *wire.RaftGroupS
 }
 
 // listSilentServers returns copies of the followers that are assigned the group and do not respond. It returns none on a follower.
-func (g *Group) listSilentServers() (silent []follower) {
+func (t *leadershipTransfer) listSilentServers() (silent []follower) {
+	g := t.group
 	if !g.isLeader() || !g.lock() {
 		return nil
 	}
 	defer g.mutex.Unlock()
-	for _, f := range g.followers {
-		if g.isAssignedTo(f.peer) && !g.isResponding(f.contact.raftID) && g.node.isUnresponsive(f.peer) {
+	for _, f := range g.replicator.followers {
+		if t.isAssignedTo(f.peer) && !g.replicator.isResponding(f.contact.raftID) && g.node.isUnresponsive(f.peer) {
 			silent = append(silent, *f)
 		}
 	}
@@ -86,49 +88,52 @@ func (g *Group) listSilentServers() (silent []follower) {
 }
 
 // canKeepLeadership is false if successor would lose the election, or stop a shard and hand the group back.
-func (g *Group) canKeepLeadership(successor *peer) bool {
+func (t *leadershipTransfer) canKeepLeadership(successor *peer) bool {
+	g := t.group
 	lostGroups := g.node.listGroupsWithoutMajority(g.node.listMembersUnreachableFrom(successor))
 	if g.index == 0 {
 		return len(lostGroups) == 0
 	}
-	return !slices.Contains(lostGroups, int(g.index)) && g.checkLocked(func() bool { return g.findFollower(successor.id).followsClusterGroup })
+	return !slices.Contains(lostGroups, int(g.index)) && g.checkLocked(func() bool { return g.replicator.findFollower(successor.id).followsClusterGroup })
 }
 
 // isAwaitingLearnerForQuorum reports whether every quorum needs this leader's disk until a responding learner votes. A transfer
 // away from that disk would then speed up no commit, and the successor may not reach the learner. A write gets two syncs of
 // the length that isSuccessor accepts. A slower disk commits no barrier in time, and only the term's end permits a survey.
-func (g *Group) isAwaitingLearnerForQuorum() bool {
+func (t *leadershipTransfer) isAwaitingLearnerForQuorum() bool {
+	g := t.group
 	otherVoterCount, hasLearner := 0, false
-	for _, f := range g.followers {
-		if f.isVoter && g.isResponding(f.id) {
+	for _, f := range g.replicator.followers {
+		if f.isVoter && g.replicator.isResponding(f.id) {
 			otherVoterCount++
 		}
-		hasLearner = hasLearner || f.isVoter && f.learnerID != raft.None && g.isResponding(f.learnerID)
+		hasLearner = hasLearner || f.isVoter && f.learnerID != raft.None && g.replicator.isResponding(f.learnerID)
 	}
-	return hasLearner && otherVoterCount <= g.voterCount/2 && g.getWriteAge() < 2*stalledWriteTicks
+	return hasLearner && otherVoterCount <= g.configurator.voterCount/2 && g.writer.getWriteAge() < 2*stalledWriteTicks
 }
 
 // clearJoinedLearner permits takeovers again once this server reaches unreachableLearner and that votes. An earlier one
 // would interrupt its catch-up, which can take any time.
-func (g *Group) clearJoinedLearner() {
-	learner := g.unreachableLearner.Load()
+func (t *leadershipTransfer) clearJoinedLearner() {
+	g := t.group
+	learner := t.unreachableLearner.Load()
 	if learner == nil {
 		return
 	}
-	if g.isAssignedTo(learner) {
+	if t.isAssignedTo(learner) {
 		if g.node.isUnresponsive(learner) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(g.node.ctx, reachabilityTimeout)
 		defer cancel()
 		statuses := g.node.QueryMembers(ctx, func(name string) bool { return name == learner.name })
-		if !g.findReplicaStatus(statuses[learner.name]).GetVoter() {
+		if !t.findReplicaStatus(statuses[learner.name]).GetVoter() {
 			return
 		}
 	}
-	g.unreachableLearner.Store(nil)
+	t.unreachableLearner.Store(nil)
 }
 
-func (g *Group) isAssignedTo(p *peer) bool {
-	return slices.Contains(getAssignment(g.node.GetTopology(), g.index).GetServers(), p.name)
+func (t *leadershipTransfer) isAssignedTo(p *peer) bool {
+	return slices.Contains(getAssignment(t.group.node.GetTopology(), t.group.index).GetServers(), p.name)
 }

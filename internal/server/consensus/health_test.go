@@ -64,7 +64,7 @@ func TestMovingGroupIsNotHandedToReplicaWithApplyBacklog(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		slow, targets, gate := c.servers[2], c.servers[2:], make(chan struct{})
 		// The reply to a chunk stalls the apply goroutine without a lock, which would stop the virtual clock.
-		slow.getGroup(1).chunks <- receivedChunk{&wire.SnapshotChunk{Term: math.MaxUint64}, nil, func(error) { <-gate }}
+		slow.getGroup(1).applier.chunks <- receivedChunk{&wire.SnapshotChunk{Term: math.MaxUint64}, nil, func(error) { <-gate }}
 		func() {
 			defer close(gate)
 			c.commitToShard("a")
