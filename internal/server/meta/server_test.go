@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -37,6 +39,8 @@ type testCluster struct {
 	servers  []*Server
 	client   *metaclient.Client
 	sequence uint64
+	// administratorKey is the device key of the only member of testVolume.
+	administratorKey ed25519.PrivateKey
 }
 
 func runWithCluster(t *testing.T, test func(c *testCluster)) {
@@ -62,9 +66,22 @@ func runWithCluster(t *testing.T, test func(c *testCluster)) {
 		defer pool.Close()
 		c.client = metaclient.New(pool, addresses)
 		pool.SetClusterID(mustCall(c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{}).Placement.ClusterId)
-		mustCall(c, format.ClusterGroup, wire.CreateVolume, &wire.Volume{Id: testVolume, Name: "volume", BlockSize: format.BlockSize})
+		mustCall(c, format.ClusterGroup, wire.CreateVolume, &wire.Volume{Id: testVolume, Name: "volume", BlockSize: format.BlockSize, Members: []*wire.Member{c.newAdministrator()}})
 		test(c)
 	})
+}
+
+func (c *testCluster) newAdministrator() *wire.Member {
+	deviceKey, signingKey, err := ed25519.GenerateKey(nil)
+	require.NoError(c, err)
+	c.administratorKey = signingKey
+	const recipient = "recipient"
+	approval, err := chain.Sign(chain.KindApproval, &wire.Approval{
+		Version: format.Version, VolumeId: testVolume, Signer: deviceKey, MemberName: "administrator", Role: wire.Role_ADMIN,
+		DeviceKey: deviceKey, DeviceName: "device", RecipientHash: chain.Hash([]byte(recipient)),
+	}, signingKey)
+	require.NoError(c, err)
+	return &wire.Member{Approval: approval, Recipient: recipient, Grant: []byte("grant")}
 }
 
 func (c *testCluster) startServer(index int) {
@@ -226,7 +243,7 @@ func TestEndOfSessionAndUnlinkFreeContents(t *testing.T) {
 			Volume: testVolume, Operation: c.newOperation(c.openSession()),
 			Change: &wire.ChangeNamespaceRequest_Remove_{Remove: &wire.ChangeNamespaceRequest_Remove{Key: entry}},
 		})
-		mustCall(c, volumeShard, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: testVolume, Ids: []uint64{1}})
+		mustCall(c, volumeShard, wire.PurgeTrash, &wire.PurgeTrashRequest{Volume: testVolume, Ids: []uint64{1}, DeviceProof: chain.SignDeviceProof(testVolume, c.administratorKey)})
 		c.waitForReferencedBlocks(0)
 		require.True(c, c.isDeleted(linked))
 	})
