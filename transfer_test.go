@@ -21,6 +21,7 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const chunkSize = 4 << 20
@@ -60,6 +61,7 @@ func TestPutFitsAQuota(t *testing.T) {
 }
 
 func TestPutAndRestoreFillAQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const limitMiB = 13
 	// The probe of createVolumeWithQuota has one block.
 	data := generateData(limitMiB<<20 - 2*4096 + 5)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func createSnapshot(t *testing.T, volume *blindfs.Volume, name string) *blindfs.Volume {
@@ -29,6 +30,7 @@ func listDifferences(t *testing.T, earlier, later *blindfs.Volume) (paths []stri
 }
 
 func TestRestoreUndoesRemoval(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	ctx, volume := createVolume(t)
 	require.NoError(t, volume.MkdirAll(ctx, "/a/b", 0o750))
@@ -85,6 +87,7 @@ func TestRestoreUndoesRemoval(t *testing.T) {
 
 // From a later snapshot to an earlier one, Diff skips no directory.
 func TestDiffSkipsNoChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	ctx, volume := createVolume(t)
 	for _, directory := range []string{"/a/x/y", "/b/x/y", "/c/x/y"} {
@@ -114,6 +117,7 @@ func TestDiffSkipsNoChange(t *testing.T) {
 }
 
 func TestSnapshotListsItsOwnEntries(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	ctx, volume := createVolume(t)
 	var expected, actual []string

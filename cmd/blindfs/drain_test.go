@@ -15,10 +15,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestDrainOfLostServersReportsBlocksWithoutCopy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, doesServerReturn := range []bool{false, true} {
 		t.Run(fmt.Sprint("returns=", doesServerReturn), func(t *testing.T) {
 			simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {

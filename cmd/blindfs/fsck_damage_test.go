@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -67,6 +68,7 @@ func TestFsckFollowsRenamedDirectory(t *testing.T) {
 }
 
 func TestFsckIgnoresVolumeThatIsDeletedMeanwhile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for delay := time.Millisecond; delay < 100*time.Millisecond; delay *= 3 {
 		checkDeletionDuringFsck[*wire.ListVolumesRequest](t, delay)
 		checkDeletionDuringFsck[*wire.GetVolumeRequest](t, delay)
@@ -171,6 +173,7 @@ func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
 }
 
 func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, host := t.Context(), simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
 		administrator := cluster.Dial("administrator", nil)

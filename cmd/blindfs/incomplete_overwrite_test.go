@@ -15,12 +15,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The writer has cached the file's state, so its overwrite of a whole block needs no lookup.
 // The repair has to wait, because the volume's shard exchanges no Raft messages for 20 s.
 func TestIncompleteFileIsNotOverwrittenBeforeTheRepair(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// The cluster group survives the loss of shard 2. After its own recovery, a writer would first wait for every shard.
 	const treeShard, contentShard = 1, 2
 	var isStalled atomic.Bool

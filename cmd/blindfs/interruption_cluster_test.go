@@ -17,10 +17,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestInterruptedAddMetaReportsItsEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	interruptAtEachStep(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster, delay time.Duration) bool {
 		observer := simulatedHost{cluster: cluster, name: "observer", directory: createDeployment(t)}
@@ -34,6 +36,7 @@ func TestInterruptedAddMetaReportsItsEffect(t *testing.T) {
 }
 
 func TestInterruptedMoveShardReportsItsEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := createDeployment(t)
 	options := simcluster.Options{MetaCount: 4, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
@@ -48,6 +51,7 @@ func TestInterruptedMoveShardReportsItsEffect(t *testing.T) {
 }
 
 func TestInterruptedRestoreReportsItsEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := createDeployment(t)
 	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
@@ -76,6 +80,7 @@ func TestInterruptedRestoreReportsItsEffect(t *testing.T) {
 }
 
 func TestInterruptedForceRejoinReportsItsEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	interruptAtEachStep(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster, delay time.Duration) bool {
 		for _, node := range cluster.Meta[1:] {

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -131,6 +132,7 @@ func (h simulatedHost) checkInterruptedCommand(t *testing.T, line string, delay 
 // The link of each command fails for good after every half round trip of the command in turn. The lines before the last
 // of a case prepare the cluster.
 func TestExitCode5MeansNoEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := createDeployment(t)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "local"), []byte("local file"), 0o600))
 	for _, lines := range [][]string{

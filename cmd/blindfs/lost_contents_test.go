@@ -22,6 +22,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -64,6 +65,7 @@ func loseShardMajority(t *testing.T, cluster *simcluster.Cluster, admin *client.
 }
 
 func TestFilesWhoseContentsAreLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, admin := t.Context(), cluster.Dial("admin", nil)
@@ -151,6 +153,7 @@ func TestFilesWhoseContentsAreLost(t *testing.T) {
 }
 
 func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		const fileCount = 30
@@ -201,6 +204,7 @@ func TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed(t *testing.T) {
 }
 
 func TestFsckCompletesBesideIncompleteFilesWithLostBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount = 3 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		const fileCount = 60

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -130,6 +131,7 @@ func (f allocatingFile) Write(data []byte) (int, error) {
 }
 
 func TestMetadataServersSurviveDisksThatAnotherProgramKeepsFull(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var isFull atomic.Bool
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
 		config.FS = allocatingFS{fillableFS{config.FS, &isFull}, new(sync.Map)}

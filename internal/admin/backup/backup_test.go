@@ -27,6 +27,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -171,6 +172,7 @@ func getQuota(t *testing.T, c *client.Client) []uint64 {
 }
 
 func TestRestoreKeepsEverything(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const secret = "a text that no backup may contain"
 		directory := f.create(format.RootID, secret, namespace.NewInode{Mode: fs.ModeDir | 0o750})
@@ -267,6 +269,7 @@ func TestBackupOfVolumeInUse(t *testing.T) {
 }
 
 func TestRestoreResumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 40 {
 			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(100_000)})
@@ -318,6 +321,7 @@ func (f *fixture) countPuts() (count int64) {
 }
 
 func TestAbandonFreesTheSpace(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(2 << 20)})
 		stream, operator := f.writeBackup(), dialWithoutKeys(f.target, "restore")

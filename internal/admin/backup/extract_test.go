@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func (f *fixture) extractPath(stream []byte, sourcePath string, volume *client.Volume, targetPath string) error {
@@ -45,6 +46,7 @@ func (f *fixture) requireCopy(expected map[string]node, volume *client.Volume, t
 }
 
 func TestExtractCopiesEverything(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		directory := f.create(format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir | 0o750, UID: 12, GID: 34})
 		for index := range 260 {

@@ -16,12 +16,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The lost servers have mapped blocks, which keep them in the placement map, and unmapped ones, whose write IDs the
 // resumed restore repeats. They return after it.
 func TestRestoreResumesWithoutLostStorageServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 80 {
 			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(10_000)})
@@ -71,6 +73,7 @@ func (f *fixture) crashDuringRestore(stream []byte) {
 }
 
 func TestResumedRestoreReplacesLostBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 80 {
 			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(10_000)})

@@ -12,11 +12,13 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // During each pass of the backup, names of the previous key epoch are removed and added again.
 func TestBackupHoldsNoNameTwice(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const nameCount = 130 // Three pages.
 	runFixture(t, func(t *testing.T, f *fixture) {
 		directory := namespace.NewInode{Mode: fs.ModeDir}

@@ -12,9 +12,11 @@ import (
 	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestExtractReplacesDamagedFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		data := f.newData(10_000)
 		id := f.create(format.RootID, "brief", namespace.NewInode{Mode: 0o644, Data: data})

@@ -11,11 +11,13 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The outage begins when the storage servers have puts whose windows are not mapped.
 func TestRestoreContinuesAfterItsSessionEnds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index := range 40 {
 			f.create(format.RootID, fmt.Sprint(index), namespace.NewInode{Data: f.newData(100_000)})

@@ -11,10 +11,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestBackupAndRestoreCompleteOnSlowLink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		link, data := simnet.Faults{MinDelay: 25 * time.Millisecond, SharedBytesPerSecond: 250_000}, f.newData(12<<20)
 		file := f.create(format.RootID, "file", namespace.NewInode{Data: data})

@@ -22,6 +22,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func (f *fixture) createSnapshot(name string) {
@@ -55,6 +56,7 @@ func (f *fixture) requireRestoredTree(expected map[string]node, stream []byte) {
 }
 
 func TestMergedIncrementsEqualTheirSnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		directory := f.create(format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
 		large := f.create(format.RootID, "large", namespace.NewInode{Data: f.newData(12 << 20)})
@@ -107,6 +109,7 @@ func TestMergedIncrementsEqualTheirSnapshot(t *testing.T) {
 }
 
 func TestIncrementCostsFollowTheChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.createSnapshot("empty")
 		var file format.FileID
@@ -139,6 +142,7 @@ func TestIncrementCostsFollowTheChange(t *testing.T) {
 }
 
 func TestBackupResumesFromAnyPrefix(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		large := f.create(format.RootID, "large", namespace.NewInode{Data: f.newData(5 << 20)})
 		f.createSnapshot("first")
@@ -177,6 +181,7 @@ func TestBackupResumesFromAnyPrefix(t *testing.T) {
 }
 
 func TestTemporarySnapshotEndsWithItsSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		clienttest.DisableTrash(t, f.Volume)
 		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(100_000)})
@@ -211,6 +216,7 @@ func TestBackupFailsIfItsSessionEnds(t *testing.T) {
 }
 
 func TestTemporarySnapshotDoesNotDelayVolumeDeletion(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		file := f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(100_000)})
 		f.writeBackup()

@@ -15,9 +15,11 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestRenewalWithFutureClockKeepsOwnCertificate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	file, err := config.Load(cluster.ConfigPath())
 	require.NoError(t, err)
@@ -37,6 +39,7 @@ func TestRenewalWithFutureClockKeepsOwnCertificate(t *testing.T) {
 }
 
 func TestRenewalReportsCertificatesThatServersKeep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	file, err := config.Load(cluster.ConfigPath())
 	require.NoError(t, err)
@@ -58,6 +61,7 @@ func TestRenewalReportsCertificatesThatServersKeep(t *testing.T) {
 }
 
 func TestRenewalReportsExpiringAuthority(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := createDeploymentAt(t, time.Now().Add(-20*year+30*24*time.Hour))
 	authority, err := pki.LoadAuthority(filepath.Join(directory, "admin", "authority.pem"), filepath.Join(directory, "authority", "key.pem"))
 	require.NoError(t, err)

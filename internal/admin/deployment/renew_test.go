@@ -26,6 +26,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const (
@@ -110,6 +111,7 @@ func createDeploymentAt(t *testing.T, issueTime time.Time) (directory string) {
 }
 
 func TestAdministratorAdoptsCertificateRenewedByAnotherProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := createAgedDeployment(t)
 	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory})
 	file, err := config.Load(cluster.ConfigPath())
@@ -127,6 +129,7 @@ func TestAdministratorAdoptsCertificateRenewedByAnotherProcess(t *testing.T) {
 }
 
 func TestRenewalUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := createAgedDeployment(t)
 	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory})
 	memberPath := filepath.Join(t.TempDir(), "alice.toml")
@@ -150,6 +153,7 @@ func TestRenewalUnderLoad(t *testing.T) {
 }
 
 func TestRevocationUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, name := range []string{"meta-1", "storage-1"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -189,6 +193,7 @@ func TestRevocationUnderLoad(t *testing.T) {
 }
 
 func TestServerThatWasDownLearnsOfRevocation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := t.TempDir()
 	cluster := devclustertest.Start(t, devcluster.Options{Directory: directory, MetaCount: 1})
@@ -212,6 +217,7 @@ func TestServerThatWasDownLearnsOfRevocation(t *testing.T) {
 }
 
 func TestRevocationWithoutQuorumNamesTheMissedServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	require.NoError(t, cluster.Kill("meta-2"))
 	require.NoError(t, cluster.Kill("meta-3"))

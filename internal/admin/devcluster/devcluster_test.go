@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
@@ -29,6 +30,7 @@ func newSmallOptions(metaCount int) devcluster.Options {
 }
 
 func TestRestartOnOlderDataDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	ctx, cluster := t.Context(), devclustertest.Start(t, newSmallOptions(3))
 	nodes := []devcluster.Node{cluster.MetaNodes()[0], cluster.StorageNodes()[0]}
@@ -62,6 +64,7 @@ func TestRestartOnOlderDataDirectory(t *testing.T) {
 }
 
 func TestReusedPIDIsNotSignalled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := devclustertest.Start(t, newSmallOptions(1))
 	node := cluster.StorageNodes()[0]
@@ -85,6 +88,7 @@ func TestReusedPIDIsNotSignalled(t *testing.T) {
 }
 
 func TestStartFailureNamesItsCause(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := devclustertest.Start(t, newSmallOptions(1))
 	require.NoError(t, cluster.Down())
@@ -99,6 +103,7 @@ func TestStartFailureNamesItsCause(t *testing.T) {
 
 // The demo attaches its nodes, as tests do.
 func TestAttachedNodesEndWithTheirParent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := t.TempDir()
 	parent := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "demo")

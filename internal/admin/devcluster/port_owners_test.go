@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // createStoppedCluster returns the addresses of a new cluster, none of whose nodes has started.
@@ -22,6 +24,7 @@ func createStoppedCluster(t *testing.T, directory string) (addresses []string) {
 
 // Without owners, two sets of 406 of 22,768 ports are disjoint in under 1 of 1,000 runs.
 func TestStoppedClusterKeepsItsPorts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	directory := filepath.Join(t.TempDir(), "cluster")

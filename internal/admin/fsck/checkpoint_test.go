@@ -17,10 +17,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestInterruptedCheckResumesWithTheSameResult(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const blockCount = 4200 // One extent each, which exceeds one page of a listing.
 	var getCount atomic.Int64
 	options := simcluster.Options{MetaCount: 1, StorageCount: 3,

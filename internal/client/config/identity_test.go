@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestNewPassphraseMustBeText(t *testing.T) {
@@ -33,6 +34,7 @@ func TestNewPassphraseMustBeText(t *testing.T) {
 
 // The first release accepted any bytes as a passphrase.
 func TestExistingPassphraseNeedNotBeText(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := t.TempDir()
 	path, passphrasePath := filepath.Join(directory, "identity.txt"), filepath.Join(directory, "passphrase")
 	_, err := CreateIdentity(path, "p\xe4")

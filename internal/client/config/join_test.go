@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestInvitationAsPeopleSaveIt(t *testing.T) {
@@ -51,6 +52,7 @@ func TestInvitationAsPeopleSaveIt(t *testing.T) {
 }
 
 func TestProtectedIdentitySurvivesAnEditor(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	path, passphrasePath := filepath.Join(t.TempDir(), "identity.txt"), filepath.Join(t.TempDir(), "passphrase")
 	expected, err := CreateIdentity(path, "correct horse")
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -55,6 +56,7 @@ func TestSlowCombinersKeepTheirLeases(t *testing.T) {
 }
 
 func TestPausedCombinerCostsOneLeaseAfterOverload(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		reader := cluster.OpenVolume("reader")
 		file := clienttest.CreateFile(t, reader, nil)

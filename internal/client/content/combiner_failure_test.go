@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -28,6 +29,7 @@ func (o *copyObserver) observeRequest(_ *simcluster.Node, _ rpc.Peer, request rp
 }
 
 func TestLogOutlastsFailingCombiners(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const appenderCount, faultCount, record = 2000, 8, "record\n"
 	type scenario struct {
 		cluster *simcluster.Cluster

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -86,6 +87,7 @@ func openAppenders(cluster *simcluster.Cluster, callerCount int) (volumes []*cli
 }
 
 func TestLogKeepsItsCombinerAndItsRateOnASlowLeader(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var observer queueObserver
 	simcluster.Run(t, simcluster.Options{Observe: observer.observeRequest}, func(t *testing.T, cluster *simcluster.Cluster) {
 		file := clienttest.CreateFile(t, cluster.OpenVolume("creator"), nil)

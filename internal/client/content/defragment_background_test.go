@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -48,6 +49,7 @@ func writeOddBlocks(t *testing.T, volume *client.Volume, file format.FileID, mod
 }
 
 func TestLastWriterMergesEachPageOfALogOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runCountingCommits(t, func(t *testing.T, cluster *simcluster.Cluster, counts *commitCounts) {
 		const pageCount = 3
 		volumes := make([]*client.Volume, 40)

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -223,6 +224,7 @@ func TestNoRefusalAllowsASeventhDraft(t *testing.T) {
 
 // A mount has no timeout, so its append must outlast any number of lost attempts.
 func TestAppendWithoutTimeoutDelaysExtraAttempts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
 		server, other := startModifiedServer(t, cluster), cluster.OpenVolume("other")
 		file := clienttest.CreateFile(t, other, nil)

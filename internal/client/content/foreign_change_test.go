@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -109,6 +110,7 @@ func TestAppendThatTheOwnerCombinesIsAForeignChange(t *testing.T) {
 }
 
 func TestSessionRenewalIsNoForeignChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runAtFeatureLevels(t, func(cluster *simcluster.Cluster, f *watchedFile) {
 		for range 3 {
 			require.NoError(f, f.owner.WriteAt(f.Context(), f.id, []byte{1}, 0))

@@ -12,11 +12,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestLargeAppendAndSmallOnesAllSucceedWithin30Seconds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, timeout := range map[string]time.Duration{"with a timeout": 0, "mount": -1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -32,6 +33,7 @@ func drawPosition(random *rand.Rand) int {
 
 // Two clients take turns, so each one's cache is often stale.
 func TestOperationsMatchByteArray(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

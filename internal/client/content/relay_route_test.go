@@ -9,12 +9,14 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The client reaches two fast storage servers. meta2, which leads the shard, reaches only one of them in time.
 func TestRelayWithoutFastQuorumDelaysWritesBriefly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	diskFaults := map[string]func(*simcluster.Node){
 		"hung disk": func(node *simcluster.Node) { node.SetSyncsHung(true) },
 		"slow disk": func(node *simcluster.Node) { node.SetSyncDelay(3 * time.Second) },

@@ -14,12 +14,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // Overload lengthens round trips. If clients then counted as distant, the relay would add to it.
 func TestSlowRepliesDoNotMakeAClientDistant(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Run("connected before the overload", func(t *testing.T) { requireDirectCommits(t, 0) })
 	t.Run("connected during the overload", func(t *testing.T) { requireDirectCommits(t, 15*time.Millisecond) })
 }

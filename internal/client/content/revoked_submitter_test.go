@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -84,6 +85,7 @@ func (s revocationScenario) revokeAdministrator() error {
 }
 
 func TestQueuedTruncateDoesNotFollowRevocation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, test := range map[string]struct {
 		revokeAccess         func(revocationScenario) error
 		hasMemberCertificate bool
@@ -237,6 +239,7 @@ func TestRelayedWriteDoesNotFollowRevocation(t *testing.T) {
 
 // If the broken link is the one to the shard's leader, the request arrives on a proxy's connection.
 func TestUnlinkBehindRecallDoesNotFollowRevocation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, unreachable := range []string{"meta1", "meta2", "meta3"} {
 		t.Run(unreachable, func(t *testing.T) {
 			requireNoChangeAfterRevocation(t, simcluster.Options{}, 800*time.Millisecond, func(s revocationScenario, writer, reader *client.Volume) (func() error, func() bool) {

@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -42,6 +43,7 @@ func TestKeyRotationsWasteNoCopies(t *testing.T) {
 }
 
 func TestCutOffClientsDoNotBlockLog(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// Clients whose appends begin one after another are not yet in the queue when the first one fails.
 	for _, startInterval := range []time.Duration{0, 200 * time.Millisecond} {
 		t.Run(startInterval.String(), func(t *testing.T) {
@@ -96,6 +98,7 @@ func startAppendBurst(t *testing.T, volumes []*client.Volume, file format.FileID
 }
 
 func TestFullLogCanBeTruncated(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, limitBlocks := range map[string]uint64{"quota": 100, "storage": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,6 +134,7 @@ func TestFullLogCanBeTruncated(t *testing.T) {
 
 // All appends leave the queue at once after each refusal, because their round trips are equal.
 func TestSimultaneousAppendsToFullLogAreRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		file := clienttest.CreateFile(t, cluster.OpenVolume("owner"), make([]byte, format.BlockSize-10))
@@ -195,6 +199,7 @@ func TestRefusedAppendsDoNotFailThoseThatFitLastBlock(t *testing.T) {
 
 // Writers of mixed sizes keep retrying, so their appends meet many bases and use up their copies.
 func TestFullLogOfSmallRecordsCanBeTruncated(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const limitBlocks, minRecordSize = 35, 10
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -12,11 +12,13 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestLargeAppendDelaysSmallOnesLessThan30Seconds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, test := range map[string]struct {
 		laptopCount, size, smallCount int
 		expected                      error
@@ -59,6 +61,7 @@ func TestLargeAppendDelaysSmallOnesLessThan30Seconds(t *testing.T) {
 }
 
 func TestYieldingDoesNotDependOnTheTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, test := range map[string]struct {
 		timeout         time.Duration
 		isYieldDisabled bool

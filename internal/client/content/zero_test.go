@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -75,6 +76,7 @@ func seek(t *testing.T, volume *client.Volume, file format.FileID, offset int64,
 
 // TestZeroRangeMatchesModel alternates between clients, so that each often starts from a stale cache.
 func TestZeroRangeMatchesModel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		volumes, ctx := []*client.Volume{cluster.OpenVolume("a"), cluster.OpenVolume("b")}, t.Context()
 		reader, random := cluster.OpenVolume("reader"), rand.New(rand.NewPCG(3, 4))

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestIdentityWithEditedLineEnds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	identity, err := GenerateIdentity()
 	require.NoError(t, err)
 	protected, err := identity.MarshalProtected("passphrase")

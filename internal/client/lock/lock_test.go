@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -168,6 +169,7 @@ func TestReleaseFollowsAbandonedWrite(t *testing.T) {
 }
 
 func TestLocksExcludeUnderFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const clientCount, incrementCount = 4, 25
 	simcluster.Run(t, simcluster.Options{Seed: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
 		reader := cluster.OpenVolume("reader")

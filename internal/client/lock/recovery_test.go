@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -18,6 +19,7 @@ import (
 const suspension = time.Minute
 
 func TestLocksAreRecoveredUnlessAnotherClientLocked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, b, other, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("b"), cluster.OpenVolume("other"), t.Context()
 		defer a.EnableSessionRecovery()()
@@ -55,6 +57,7 @@ func TestLocksAreRecoveredUnlessAnotherClientLocked(t *testing.T) {
 }
 
 func TestUnlinkedOpenFileOutlastsItsSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		a, other, ctx := cluster.OpenVolume("a"), cluster.OpenVolume("other"), t.Context()
 		clienttest.DisableTrash(t, other)

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -54,6 +55,7 @@ func TestDistantClientChangesBusyInodeWithinDeepAncestry(t *testing.T) {
 }
 
 func TestDistantClientChangesBusyInodeBeyondEntryConditions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	knownbug.ExpectIntermittentFailure(t, "ending1", func(check require.TestingT) { checkChangeOfBusyInode(t, check, 150*time.Millisecond, 140) })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -27,6 +28,7 @@ func addRootAttribute(t *testing.T, volume *client.Volume, name string) error {
 func TestDistantClientChangesBusyInode(t *testing.T) { changeBusyInode(t, 50*time.Millisecond) }
 
 func TestClientOnSatelliteLinkChangesBusyInode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	changeBusyInode(t, 350*time.Millisecond)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -43,6 +44,7 @@ func runSlowConditionalChange(ctx context.Context, volume *client.Volume, names 
 }
 
 func TestOnlyWriterFinishesBesideOverlappingConditionalChanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for testName, test := range map[string]struct {
 		clientCount int
 		nameLists   [][]string
@@ -140,6 +142,7 @@ func TestConditionalChangeWaitsOnceForStalledCall(t *testing.T) {
 }
 
 func TestWritersFinishBesideDistantChangesWithManyConditions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	names := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}
 	for testName, nameLists := range map[string][][]string{"same files": {names}, "different files": {names[:8], names[1:9], names[2:], names[2:8]}} {
 		t.Run(testName, func(t *testing.T) {

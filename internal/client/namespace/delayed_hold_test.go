@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -67,6 +68,7 @@ func TestDelayedHoldAfterItsReleaseIsIgnored(t *testing.T) {
 }
 
 func TestDelayedHoldDoesNotEndLaterRetention(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithHeldFile(t, func(f *heldFile) {
 		defer f.holder.EnableSessionRecovery()()
 		time.Sleep(3 * time.Second)

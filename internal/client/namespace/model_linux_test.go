@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -26,6 +27,7 @@ import (
 // TestTreeMatchesKernel applies random operations to a volume and to a local directory, and compares
 // the errors and the trees. Requests are duplicated, delayed and cut off, and servers crash.
 func TestTreeMatchesKernel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			simcluster.Run(t, simcluster.Options{Seed: seed}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -10,10 +10,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestOpenHeldOutlastsImmediatePartition(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runRecorded(t, func(t *testing.T, cluster *simcluster.Cluster, recorder *requestRecorder) {
 		ctx, holder, other := t.Context(), cluster.OpenVolume("holder"), cluster.OpenVolume("other")
 		clienttest.DisableTrash(t, other)

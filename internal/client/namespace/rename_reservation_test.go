@@ -13,11 +13,13 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestDistantClientRenamesBusyEntry(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for flags, expectedErr := range map[namespace.RenameFlags]error{0: nil, namespace.RenameExchange: nil, namespace.RenameNoReplace: errcode.Exists} {
 		t.Run(fmt.Sprint("flags=", flags), func(t *testing.T) {
 			simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -68,6 +69,7 @@ func TestChangeWaitsForReleaseOfPin(t *testing.T) {
 }
 
 func TestPinRunsOutBeforeChangeApplies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, injectFault := range map[string]func(*fixture){
 		"never released": func(*fixture) {},
 		"lost renewals":  func(f *fixture) { f.cluster.Net.PartitionOneWay([]string{"holder"}, metaHosts) },

@@ -25,6 +25,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -145,6 +146,7 @@ func describeTree(t *testing.T, volume *client.Volume, directory format.FileID) 
 }
 
 func TestRepeatedReadsTakeNoRoundTrip(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, 4, func(f *fixture) {
 		parent := format.RootID
 		for depth := range 4 {
@@ -208,6 +210,7 @@ func changeRandomly(ctx context.Context, volume *client.Volume, random *rand.Ran
 }
 
 func TestCacheAgreesWithServersAfterEveryChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, concurrency := range map[string]uint64{"sequential": 1, "overlapping": 4} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, 2, func(f *fixture) {
@@ -377,6 +380,7 @@ func (f *fixture) requireNoCachedAnswer(id format.FileID) {
 }
 
 func TestIdleHolderDelaysNoChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, test := range map[string]struct {
 		fileCount    int
 		idleDuration time.Duration
@@ -407,6 +411,7 @@ func TestIdleHolderDelaysNoChange(t *testing.T) {
 }
 
 func TestTrimReleasesTheLeastRecentlyUsedLeases(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, 1, func(f *fixture) {
 		oldest := f.createLeasedFile()
 		for index := range 100 { // Each is padded to 128 KiB.

@@ -25,6 +25,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -151,6 +152,7 @@ func dialWriter(t *testing.T, cluster *simcluster.Cluster, host string) (*client
 // connections reset, and one is a clone of the fourth. journal/machine-faults.md has a run with
 // -seals 10000000.
 func TestStoredNoncesAreUnique(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runNonceAudit(t, func(t *testing.T, cluster *simcluster.Cluster, audit *nonceAudit) {
 		const minRoundCount = 8
 		data := clienttest.NewRandomBytes(1, min(max(*auditSealCount/32, 64), 4096)*format.BlockSize)

@@ -13,10 +13,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestCallsApplyOnceAcrossOutageThatEndsTheSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, areRequestsDelivered := range map[string]bool{"lost requests": false, "lost replies": true} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Options{AreClientsDistant: true}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -48,6 +49,7 @@ func describeDirectory(t *testing.T, volume *vfs.Volume, path string) (state []s
 
 // Each call is cancelled, closed or cut off after every half round trip in turn.
 func TestFailedCallHasNoEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const oneWayDelay = 20 * time.Millisecond
 	data, modifyTime := []byte("new"), time.Unix(1, 0)
 	setTimeout := func(config *client.Config) { config.Timeout = 2 * time.Second }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -136,6 +137,7 @@ func TestRemoveAllSparesDirectoryMovedOutOfTree(t *testing.T) {
 }
 
 func TestRemoveAllSparesMovedDirectoryFarAboveItsPosition(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, near, distant := t.Context(), openSimulatedVolume(t, cluster, "near"), openDistantVolume(t, cluster)
 		const fileCount = 300

@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -182,6 +183,7 @@ func TestSetIDFileNeverGrowsUnderCombinedAppends(t *testing.T) {
 }
 
 func TestDistantWriteEndsWhileTheModeKeepsChanging(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedVolume(t, func(t *testing.T, cluster *simcluster.Cluster, near *vfs.Volume) {
 		distant := openDistantVolume(t, cluster)
 		file, err := distant.Create(t.Context(), "/program")

@@ -10,11 +10,13 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestSessionSurvivesQueuedBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const roundTrip = 30 * time.Millisecond
 	for name, test := range map[string]struct {
 		metaCount, fileCount int

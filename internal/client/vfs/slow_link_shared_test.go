@@ -13,15 +13,18 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestClientsThatShareSlowLinkAllSucceed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	require.NoError(t, putThroughSharedLink(t, 10, 1_100_000))
 }
 
 // The simulated link loses no packets, so it takes more clients than a real one.
 func TestManyClientsThatShareSlowLinkAllSucceed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	err := putThroughSharedLink(t, 80, 300_000)
 	knownbug.ExpectIntermittentFailure(t, "net3", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -69,6 +70,7 @@ func (l laptop) getFiles(t *testing.T, fileCount int, expected []byte) error {
 }
 
 func TestTransfersCompleteOnSlowLinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, test := range []struct {
 		megabits            int64
 		roundTrip           time.Duration
@@ -107,6 +109,7 @@ func TestTransfersCompleteOnSlowLinks(t *testing.T) {
 }
 
 func TestTransfersSurviveChangesOfTheLink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const roundTrip = 50 * time.Millisecond
 	for name, change := range map[string]func(laptop){
 		"rate falls": func(l laptop) { l.setLink(2, roundTrip) },
@@ -140,6 +143,7 @@ func TestTransfersSurviveChangesOfTheLink(t *testing.T) {
 
 // A hung disk's server goes on acknowledging bytes and answering pings.
 func TestTransfersWithoutProgressTimeOut(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const callCount = 40
 	isolate := func(cluster *simcluster.Cluster) { cluster.Net.Isolate("laptop") }
 	for name, test := range map[string]struct {
@@ -221,6 +225,7 @@ func TestHungDisksOnSlowLink(t *testing.T) {
 }
 
 func TestSlowStorageServerDoesNotSetTheRate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, roundTrip := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			t.Parallel()

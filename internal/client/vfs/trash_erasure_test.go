@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -161,6 +162,7 @@ func TestTrashIsOutsideQuota(t *testing.T) {
 }
 
 func TestTrashIsEvictedBeforeWritesFail(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
 	runTrashTest(t, options, func(t *testing.T, f trashFixture) {
 		require.NoError(t, f.client.CreateVolume(t.Context(), "small"))

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -39,6 +40,7 @@ func (f *fixture) drawChange(model []byte) (content.Change, []byte) {
 
 // The other client changes the file between batches, so they often start from a stale cache.
 func TestBufferedChangesMatchByteArray(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runFixture(t, simcluster.Options{Seed: seed}, true, func(f *fixture) {
@@ -124,6 +126,7 @@ func TestSizeIsExactDuringCommits(t *testing.T) {
 }
 
 func TestBatchIsCommittedAtItsLimits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		var model []byte
 		for index := range content.MaxBatchLength + 1 {

@@ -9,6 +9,8 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const propertyUpdate = `<propertyupdate xmlns="DAV:"><set><prop><a xmlns="urn:test">1</a></prop></set></propertyupdate>`
@@ -25,6 +27,7 @@ func startServerWithLinks(t *testing.T) *testServer {
 }
 
 func TestLocksCoverEveryPathOfAFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	s := startServerWithLinks(t)
 	paths := []string{"/dir/f", "/alias/f", "/other/link", "/hard"}
 	for _, locked := range append([]string{"/dir", "/alias"}, paths...) {

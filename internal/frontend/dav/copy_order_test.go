@@ -12,11 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // A mutation of the source arrives between each two requests of another server's COPY in turn.
 func TestCopyIsOrderedWithMutationsOfItsSource(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		volume, ctx := near.volume, t.Context()
 		require.NoError(t, volume.Symlink(ctx, "left", "/alias"))

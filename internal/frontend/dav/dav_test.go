@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/base/httpserver"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -375,6 +376,7 @@ func FuzzParseIfHeader(f *testing.F) {
 }
 
 func TestOutageIsNeverMissingData(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, vfs.NewClient(cluster.Dial("client", nil), ""))
 		require.NoError(t, s.volume.WriteFile(t.Context(), "/a", []byte("a"), 0o600))

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestHolderOfADirectoryLockKeepsWritesFromOutsideWebDAV(t *testing.T) {
@@ -87,6 +89,7 @@ func (s *testServer) lockTreeBeyondItsRecord() (token, unrecordedPath string) {
 }
 
 func TestFileBeyondTheRecordOfADirectoryLockNeedsItsTag(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		token, lastPath := s.lockTreeBeyondItsRecord()
 		s.requireStatus(http.StatusPreconditionFailed, "PUT", lastPath, "edit", "If", token)

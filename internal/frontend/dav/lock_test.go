@@ -13,6 +13,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -73,6 +74,7 @@ func TestLocksBindEveryServer(t *testing.T) {
 
 // A LOCK arrives between each two requests of another server's mutation in turn.
 func TestNoMutationInFlightFollowsALock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		for _, mutation := range [][2]string{{"PUT", "/d/a"}, {"DELETE", "/d/a"}, {"MOVE", "/b"}, {"COPY", "/b"}} {
 			for delay, isFinished := distantDelay/2, false; !isFinished; delay += 2 * distantDelay {

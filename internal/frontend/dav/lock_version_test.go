@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -57,6 +58,7 @@ func TestLockHolderKeepsWritesFromOutsideWebDAV(t *testing.T) {
 
 // An append arrives between each two requests of the holder's mutation in turn. Neither that nor the next one may erase it.
 func TestLockHolderErasesNoConcurrentAppend(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		near.requireStatus(http.StatusCreated, "PUT", "/saved", "edit")
 		for _, mutation := range [][3]string{{"PUT", "/brief", "/brief"}, {"COPY", "/saved", "/brief"}, {"PUT", "/brief", "/"}, {"COPY", "/saved", "/"}} {

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // An SDK client changes /a between each two requests of a conditional DELETE or MOVE in turn. If it then
 // reads its change back, the request must not take that generation from /a.
 func TestConditionalDeleteAndMoveAreAtomic(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		ctx, volume := t.Context(), near.volume
 		changes := map[string]func() error{

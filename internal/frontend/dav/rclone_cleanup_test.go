@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -68,6 +69,7 @@ func (s *testServer) deleteOnOtherConnection(path string) (status int) {
 }
 
 func TestDelayedCleanupKeepsAnotherRclonesUpload(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		for _, delay := range []time.Duration{time.Second, 11 * time.Second, 9 * time.Minute} {
 			path := "/" + delay.String()
@@ -99,6 +101,7 @@ func TestRcloneDeletesItsUploadAfterEarlierFailure(t *testing.T) {
 }
 
 func TestRcloneSucceedsWhereNothingWouldBeLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		expectSuccess := func(status int) {
 			knownbug.ExpectFailure(t, "dav5", func(t require.TestingT) { require.Less(t, status, http.StatusMultipleChoices) })

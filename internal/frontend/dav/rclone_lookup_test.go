@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -211,6 +212,7 @@ func TestListingIsRepeatedAfterListedInodeIsReclaimed(t *testing.T) {
 }
 
 func TestRcloneGetsNoListingThatItTakesForEmpty(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	s := startServerWithLinks(t)
 	s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/./", owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
 	for _, path := range []string{"//dir/", "/dir//", "/source/"} {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -132,6 +133,7 @@ func TestRcloneGetsChecksumOfASingleFile(t *testing.T) {
 
 // rclone removes a directory by a recursive DELETE, after a listing has shown no entries.
 func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		listAndDelete := func(name string, expectedStatus int, afterListing func() error) {
 			s.requireStatus(http.StatusMultiStatus, "PROPFIND", name+"/", owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
@@ -161,6 +163,7 @@ func TestRcloneRemovesOnlyEmptyDirectory(t *testing.T) {
 }
 
 func TestRcloneKeepsUploadIntoDirectoryThatWasEmpty(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "MKCOL", "/inbox", "")
 		finish := s.startStalledPut("/inbox/file")
@@ -185,6 +188,7 @@ func TestListingHashesOnlySmallHoles(t *testing.T) {
 }
 
 func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		writer, err := vfs.NewClient(cluster.Dial("writer", nil), "").Volume(t.Context(), strings.ToLower(t.Name()))
@@ -268,6 +272,7 @@ func TestLookupByAnotherRcloneKeepsEditedUpload(t *testing.T) {
 }
 
 func TestVerificationOnNewConnectionDeletesNoEdit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		for name, expectedStatus := range map[string]int{"/unchanged": http.StatusNoContent, "/edited": http.StatusConflict} {
 			s.requireStatus(http.StatusCreated, "PUT", name, "TODO", "User-Agent", rcloneAgent)

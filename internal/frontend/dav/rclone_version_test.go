@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // These are the requests of rclone move out of the volume.
@@ -104,6 +105,7 @@ func TestRangesOfReplacedFile(t *testing.T) {
 
 // rclone repeats an upload whose verification finds another client's write. rclone mount likewise uploads its cached copy.
 func TestWriteThatRcloneRetryReplacesIsRestorable(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		for _, delay := range []time.Duration{0, verificationTimeout} {
 			path := "/" + delay.String()

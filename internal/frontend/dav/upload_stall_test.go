@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -187,6 +188,7 @@ func TestTrueConditionNeverGets412(t *testing.T) {
 }
 
 func TestStalledLargeChunkedPutBlocksNoOtherFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		large := strings.Repeat("x", maxLockedBodyBytes+1)
 		for _, name := range []string{"/export", "/brief"} {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func skipUnlessNamespacesAreAvailable(t *testing.T) {
@@ -22,6 +23,7 @@ func skipUnlessNamespacesAreAvailable(t *testing.T) {
 }
 
 func TestAnonymousCallers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessNamespacesAreAvailable(t)
 	cluster := startCluster(t)
@@ -65,6 +67,7 @@ func testEqualAnonymousRenames(f *fixture) {
 
 // The kernel's truncate after a failed write cannot be told from that of another anonymous thread.
 func TestAnonymousCallerCutsNothingThroughPassedDescriptor(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessNamespacesAreAvailable(t)
 	cluster := startCluster(t)
@@ -95,6 +98,7 @@ func TestAnonymousCallerCutsNothingThroughPassedDescriptor(t *testing.T) {
 }
 
 func TestUntracedAccessUsesNoOldModeOnCoveredMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessNamespacesAreAvailable(t)
 	cluster := startCluster(t)

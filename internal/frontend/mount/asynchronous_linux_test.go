@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/frontend/mount"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The opcodes of io_submit(2) and of io_uring_enter(2).
@@ -111,6 +112,7 @@ func skipUnlessRingIsAvailable(t *testing.T) {
 }
 
 func TestSubmittedWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	f := newFixture(t)

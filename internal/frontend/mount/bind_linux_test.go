@@ -8,9 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestSignalEndsMountThatHasABindMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("a bind mount needs root")

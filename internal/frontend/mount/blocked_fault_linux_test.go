@@ -9,11 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The fault keeps its page locked until the paused mount, which owns the file's pages, resumes or loses its session.
 // The test is not parallel, because another test's child would inherit a descriptor of that mount, and wait for it.
 func TestReadDoesNotWaitForBlockedFault(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("the mount may not trace this process")
 	}
@@ -47,6 +50,7 @@ func TestReadDoesNotWaitForBlockedFault(t *testing.T) {
 
 // A page that is cached at the SETATTR can be dirty, which stalls the file (fuse4-stall). The test is not parallel, as above.
 func TestTruncateDropsPagesUnderInodeLock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	skipUnlessMountsMayTrace(t)
 	cluster := startCluster(t)
 	paused := startMount(t, cluster)

@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // One thread looks an inode up under its old and its new name, and the kernel no longer has its dentry for the new one.
 func TestUntracedLookupOfRenamedTarget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("only root can drop a capability from the bounding set")

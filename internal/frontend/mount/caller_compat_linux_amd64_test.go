@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // Each call starts at a stale size above 4 GiB, where an untraced one gets ESTALE, and the kernel splits it.
 func TestWritesOf32BitProgramAreTraced(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	const staleSize, size = 5 << 30, 2 * requestSize

@@ -13,9 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestCopyOfGrowingLogEnds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	f := newFixture(t, "--write-back")

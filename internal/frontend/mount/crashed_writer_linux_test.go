@@ -7,11 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const abortingWriterScript = `ulimit -c 0; exec 3>&1 >>"$0"; echo >&3; read line; echo record; kill -ABRT $$`
 
 func TestAbortedWriterExitsBeforeItsCommit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel() // This process opens no file of a mount.
 	cluster := startCluster(t)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path}

@@ -9,6 +9,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // readEntries returns up to count entries from offset on, apart from "." and "..".
@@ -33,6 +35,7 @@ func (f *fixture) readEntries(directory *os.File, offset uint64, count int) (ent
 }
 
 func TestDirectoryOffsetsSurviveRemovals(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	const fileCount, removalCount = 1119, 64

@@ -21,9 +21,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	f.runCase("SignalsDoNotFailAWrite", testSignalsDoNotFailAWrite)
@@ -188,6 +190,7 @@ func testLogIsFollowedThroughFailures(f *fixture) {
 }
 
 func TestLifecycle(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	t.Run("TerminationDetachesABusyMount", func(t *testing.T) {

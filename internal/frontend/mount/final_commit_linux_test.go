@@ -13,11 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // TestEndOfMount gives each case a mount A of its own, which it stops or kills. It is not parallel, because
 // another test's child process would close its copies of the descriptors, and so commit the files.
 func TestEndOfMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t)
 	rootB := startMount(t, cluster).path
 	for name, test := range map[string]func(*fixture, *mountProcess){

@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestFinalEvictionHasTheTimeoutOfTheCommit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := newPageCache(&fileSystem{})
 	c.mappings.addHandle(&openHandle{fileID: format.RootID})

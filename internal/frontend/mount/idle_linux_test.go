@@ -10,10 +10,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // It is not parallel: each exec of another test would close the inherited descriptor, which is a request.
 func TestIdleMountPrunesOnlyUnusedInodes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	logPath := filepath.Join(t.TempDir(), "log")
 	mounted := startMountWithWrapper(t, startCluster(t), 0, []string{"sh", "-c", `exec "$@" 2>"$0"`, logPath}, "--debug")
 	if minorVersion, _ := strconv.Atoi(regexp.MustCompile(`INIT n0 \{7\.(\d+)`).FindStringSubmatch(readFile(t, logPath))[1]); minorVersion < 45 {

@@ -18,9 +18,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestKernelSizeUnderRaces(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"StatDuringExtension":              testStatDuringExtension,
@@ -57,6 +59,7 @@ func runWithAndWithoutTracing(t *testing.T, flags []string, cases map[string]fun
 }
 
 func TestAppendFlagAtStaleSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, flags := range map[string][]string{"WriteThrough": nil, "WriteBack": {"--write-back"}, "PermissionChecks": {"--allow-other"}} {
 		t.Run(name, func(t *testing.T) {

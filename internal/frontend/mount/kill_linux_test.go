@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // writerPathVariable makes the test binary call runBufferedWriter with its value.
@@ -24,6 +25,7 @@ const writerPathVariable = "BLINDFS_TEST_WRITER_PATH"
 
 // The tests of this file are not parallel: a process that another test starts would close its copies of their descriptors, and block.
 func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	root := newFixture(t, "--write-back")
 	root.runCase("WithoutLock", func(f *fixture) {
 		f.killBufferedWriter("file", f.cluster.StorageNodes())()
@@ -38,6 +40,7 @@ func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
 }
 
 func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel() // This process opens no file of a mount.
 	const timeout = 15 * time.Second
 	for _, name := range []string{"file", "file.mapped"} {
@@ -122,6 +125,7 @@ func (f *fixture) killBufferedWriter(name string, nodes []devcluster.Node) (resu
 }
 
 func TestCallerCanBeKilledAmongManyBlockedCalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const readerCount = 1100
 	f := newFixture(t, "--leases=off")
 	f.writeFile(f.onA("file"), "contents")

@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestMountThatIsKilledWhileStartingExits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel() // This process opens no file of a mount.
 	cluster := startCluster(t)
 	for index := 0; index < 40 && !t.Failed(); index++ {

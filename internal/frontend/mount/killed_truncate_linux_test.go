@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // About half of the kills fall between the REMOVEXATTR and the SETATTR of an ftruncate.
 func TestWriteRollbackAfterKilledTruncateKeepsAppend(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	root := newFixture(t)

@@ -9,12 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func tryFlock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
 // TestLocksThatTheKernelDoesNotReport is not parallel, like TestLocks.
 func TestLocksThatTheKernelDoesNotReport(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.runCase("DirectoryLockExcludesSameMount", func(f *fixture) {
 		require.NoError(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)))
@@ -76,6 +79,7 @@ func TestLocksThatTheKernelDoesNotReport(t *testing.T) {
 }
 
 func TestSecondHolderOfDirectoryLockIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	// The second shell is a descendant of both holders.

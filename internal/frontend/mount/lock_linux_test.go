@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // TestLocks is not parallel, because a process that another test forks would delay the last close of a file.
@@ -214,6 +215,7 @@ func testSDKLocksExcludeMounts(f *fixture) {
 }
 
 func TestLostLock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
@@ -244,6 +246,7 @@ func TestLostLock(t *testing.T) {
 
 // A shell runs `flock 9` on a descriptor of its own, so the process that takes the lock exits at once.
 func TestLostLockOfInheritedDescriptor(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)

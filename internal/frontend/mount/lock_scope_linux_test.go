@@ -16,11 +16,13 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The kernel names the owner of these locks by an address, which the next open reuses before the RELEASE is handled.
 // The test is not parallel, like TestLocks.
 func TestLateReleaseKeepsTheNextLock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t, "--write-back")
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -96,6 +98,7 @@ func (f lockLossFixture) startWriter(script string) (command *exec.Cmd, write fu
 }
 
 func TestLostLockFencesTheJobOfAnExitedHolder(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newLockLossFixture(t)
 	holder, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (` + writerScript + `) <&8 &`)
@@ -107,6 +110,7 @@ func TestLostLockFencesTheJobOfAnExitedHolder(t *testing.T) {
 
 // The opener has exited, so the holder is flock(1), which is newer than the job that acts under its lock.
 func TestLostLockFencesAJobThatIsOlderThanItsHolder(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newLockLossFixture(t)
 	opener, write := f.startWriter(`(exec 9>>"$0/lock" 8<&0; opener=$BASHPID
@@ -118,6 +122,7 @@ func TestLostLockFencesAJobThatIsOlderThanItsHolder(t *testing.T) {
 }
 
 func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newLockLossFixture(t)
 	_, writeAsOlderProcess := f.startWriter(writerScript)
@@ -138,6 +143,7 @@ func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 
 // Any process can cause a writeback, so the request does not tell who has stored. Here it is one that is not fenced.
 func TestLostLockFencesEveryWriteback(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)
@@ -151,6 +157,7 @@ func TestLostLockFencesEveryWriteback(t *testing.T) {
 }
 
 func TestStoresUnderALostLockDoNotFollowItsRelease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)

@@ -17,10 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // TestLookupsFromEarlierReplies covers the options with which mount B answers some lookups without a request.
 func TestLookupsFromEarlierReplies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("--allow-other and acting as another user need root")

@@ -15,9 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestStoresBesideAttributeChanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	root := newFixture(t)
 	for index := range 4 {
@@ -62,6 +65,7 @@ func testStoresBesideAttributeChanges(f *fixture) {
 // The permission check of each call sends a GETATTR under the inode's lock, while the mount cannot know that the reply
 // to chmod has been applied. Each case takes the fastest of its rounds, so that only a wait for that lock fails it.
 func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	f := newFixture(t)
@@ -85,6 +89,7 @@ func TestCallUnderInodeLockAfterAttributeChange(t *testing.T) {
 
 // Each case stores into the mapping's last page, past the size that the kernel had before another mount's append.
 func TestStoreIntoAppendedBytes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	root := newFixture(t)
 	mapAndAppend := func(f *fixture) (*os.File, []byte) {
@@ -126,6 +131,7 @@ func TestStoreIntoAppendedBytes(t *testing.T) {
 // The thread of fchmod gets its reply, and then no CPU for seconds. The test is not
 // parallel, because that thread can delay this process's garbage collection.
 func TestStoreBesideStalledAttributeChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("the mount may not trace this process")
 	}

@@ -15,12 +15,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // fixedSize is the part of a file that the truncates of these tests keep. It ends within a page.
 const fixedSize = 9000
 
 func TestMappingBesideChangesOfTail(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +50,7 @@ func TestMappingBesideChangesOfTail(t *testing.T) {
 
 // This test and the next are not parallel: the garbage collector waits for a stalled page fault, and so stops every other test.
 func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	root := newFixture(t)
 	for index := range 4 {
 		root.runCase(fmt.Sprint("File", index), testTruncatesDoNotStall)
@@ -55,6 +58,7 @@ func TestTruncatesOfMappedFileDoNotStall(t *testing.T) {
 }
 
 func TestUntracedTruncatesOfMappedFileDoNotStall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("only root can drop a capability from the bounding set")
 	}

@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // This test is not parallel, because another test's child process would close its copy of the descriptor, and so commit the store.
 func TestModifyTimeOutlivesEarlierStores(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t, "--write-back")
 	for name, path := range map[string]string{"default": f.onA("default"), "write-back": f.onB("write-back")} {
 		f.writeFile(path, "old")

@@ -16,9 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestMappedWriteback(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
 		t.Run(name, func(t *testing.T) {
@@ -245,6 +248,7 @@ func testWritebackRaces(f *fixture, getAppenderPath func(string) string, isTrunc
 // The mount has neither a copy of the stale page nor a cached block with its contents, so it cannot tell the store from
 // the other client's change. The test is not parallel, because the child processes of other tests would wait for the stopped mount.
 func TestStaleStoreIntoLargeMappingIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	allowLoss(t, lostStores)
 	const size, regionSize, regionCount = 80 << 20, 4 << 20, 500
 	cluster := startCluster(t)

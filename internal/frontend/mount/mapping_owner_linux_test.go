@@ -15,10 +15,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The test is not parallel, because a goroutine that waits in a page fault delays every other at a garbage collection.
 func TestMappingsOnTwoMountsAreSharedMemory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t, "--write-back")
 	f.runCase("Mutex", testMutexInMappingHasOneHolder)
 	f.runCase("Counters", testAtomicIncrementsInMappings)
@@ -102,6 +104,7 @@ func testLMDBLockFileBelongsToOneMount(f *fixture) {
 
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestLossOfMappingFencesItsProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	allowLoss(t, lostStores)
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
@@ -127,6 +130,7 @@ func TestLossOfMappingFencesItsProcess(t *testing.T) {
 }
 
 func TestMappingOutlastsSessionIfNoOtherMountStores(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: paused.path}

@@ -10,10 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The kernel needs the lock of the old parent to move a directory's dentry, and each creation holds that lock.
 func TestStatFindsDirectoryMovedOutOfBusyParent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster).path}
@@ -42,6 +45,7 @@ func TestStatFindsDirectoryMovedOutOfBusyParent(t *testing.T) {
 
 // A rename between directories holds the lock that the kernel needs to move the dentry of its source.
 func TestRenameFindsMovedDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	require.NoError(t, errors.Join(os.MkdirAll(f.onA("first/job"), 0o755), os.MkdirAll(f.onA("first/open"), 0o755), os.Mkdir(f.onA("second"), 0o755)))

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestNamespace(t *testing.T) {
@@ -285,6 +286,7 @@ func testStatfs(f *fixture) {
 }
 
 func TestOtherUsers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("acting as another user needs root")

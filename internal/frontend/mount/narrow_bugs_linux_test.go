@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The test is not parallel, because this process would adopt the orphans of other tests.
 func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newLockLossFixture(t)
 	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
 	t.Cleanup(func() { require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)) })
@@ -27,6 +29,7 @@ func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
 }
 
 func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("reading a kernel stack needs root")
 	}

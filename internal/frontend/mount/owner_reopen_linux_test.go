@@ -9,10 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // Mount A closes and reopens a file while it drops the pages for mount B. Its new READs then lock pages that it has yet to drop.
 func TestOwnerYieldsFileThatIsReopenedMeanwhile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const roundCount, pageCount, newReadCount = 3, 2048, 8
 	f, pageSize := newFixture(t), os.Getpagesize()

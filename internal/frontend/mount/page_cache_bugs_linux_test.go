@@ -16,10 +16,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestCachedPagesAndSizeAreCoherent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	f := newFixture(t)
 	f.runCase("MappingAfterTruncate", testMappingAfterTruncate)
 	f.runCase("MappingAfterOverwrite", testMappingAfterOverwrite)

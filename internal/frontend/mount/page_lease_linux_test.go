@@ -18,10 +18,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestPageLeases(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t)
 	holder := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: holder.path}

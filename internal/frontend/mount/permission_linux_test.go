@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // sharedGroupID is a supplementary group of every user of startAsUser.
@@ -43,6 +44,7 @@ func startAsUser(calls *errgroup.Group, id int, call func() error) {
 }
 
 func TestSeveralUsers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
 	}
@@ -120,6 +122,7 @@ func FuzzParseOwner(f *testing.F) {
 }
 
 func TestReaderOpensNoFileForWriting(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster, ctx, readerPath := startCluster(t), t.Context(), filepath.Join(t.TempDir(), "client.toml")
 	file, err := config.Load(cluster.ConfigPath())
@@ -152,6 +155,7 @@ func TestReaderOpensNoFileForWriting(t *testing.T) {
 
 // Programs store st_ino in signed integers, such as those of SQLite.
 func TestInodeNumbersFitSignedIntegers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	for index := range 32 {
@@ -161,15 +165,20 @@ func TestInodeNumbersFitSignedIntegers(t *testing.T) {
 }
 
 // The kernel drops a reply if an older one is applied first. A pause of the mount keeps such older replies pending.
-func TestAccessUsesNewMode(t *testing.T) { testAccessUsesNewMode(t, func(*fixture) {}) }
+func TestAccessUsesNewMode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	testAccessUsesNewMode(t, func(*fixture) {})
+}
 
 func TestAccessUsesNewModeAfterRename(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	testAccessUsesNewMode(t, func(f *fixture) {
 		require.NoError(f, errors.Join(os.Mkdir(f.onA("draft"), 0o755), os.Rename(f.onB("draft"), f.onB("parent"))))
 	})
 }
 
 func TestAccessUsesNewModeOnMovedMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	testAccessUsesNewMode(t, func(f *fixture) {
 		newPath := filepath.Join(f.TempDir(), "new mountpoint")
 		require.NoError(f, errors.Join(os.Mkdir(newPath, 0o755), unix.Mount(f.rootA, newPath, "", unix.MS_BIND, "")))

@@ -9,10 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // Many programs rename a file after close(2), without fsync.
 func TestCloseReportsWriteThatRecoveryHasLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	runsWithoutError := func(arguments ...string) bool {

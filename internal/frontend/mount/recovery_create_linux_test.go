@@ -16,11 +16,13 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The kernel sends CREATE for an existing file if another client has created it since the lookup.
 func TestRacedCreateFailsAfterRecoveryHasLostItsTruncate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, session := t.Context(), cluster.Dial("client", nil)
 		volume, err := session.OpenVolume(ctx, simcluster.VolumeName)

@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // selectShardMajority returns a shard and two of its three servers that share neither volumeShard nor the cluster group.
@@ -51,6 +52,7 @@ func selectShardMajority(t *testing.T, encodedStatus []byte, volumeShard uint32)
 }
 
 func TestIncompleteFilesGiveIOErrors(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const shardCount = 3
 	cluster := startClusterWithOptions(t, devcluster.Options{MetaCount: 5, StorageCount: 3, Layout: deployment.Layout{ShardCount: shardCount, ReplicaCount: 3, PlacementGroupCount: 16}})

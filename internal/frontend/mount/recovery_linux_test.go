@@ -12,10 +12,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // It is not parallel: each exec of another test would close the inherited descriptors, and wait for the paused mount.
 func TestLocksAndOpenFilesOutlastASuspension(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestNameThatGoFuseReservesIsOrdinary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const name = ".go-fuse-epoll-hack"
 	f := newFixture(t)

@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestCreationRefusedByRevocationHasNoEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster, memberPath := startCluster(t), filepath.Join(t.TempDir(), "alice.toml")
 	runCommand := func(configPath, input, arguments string) string {

@@ -18,9 +18,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestShortRingCalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessRingIsAvailable(t)
 	skipUnlessMountsMayTrace(t)
@@ -42,6 +44,7 @@ func TestShortRingCalls(t *testing.T) {
 }
 
 func TestShortRingReadsHaveOneGeneration(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessRingIsAvailable(t)
 	require.Zero(t, countWrongRingReads(newFixture(t)))

@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestLocksAndWatchesFollowLinux(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	f.runCase("SharedLockOfFirstByte", testSharedLockOfFirstByte)
@@ -55,6 +57,7 @@ func testWatchOfMovedDirectory(f *fixture) {
 }
 
 func TestLostLockOfExitedHolderFencesNoOlderProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newLockLossFixture(t)
 	_, writeAsOlderProcess := f.startWriter(writerScript)
@@ -67,6 +70,7 @@ func TestLostLockOfExitedHolderFencesNoOlderProcess(t *testing.T) {
 }
 
 func TestExitingWriterCanBeKilled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel() // This process opens no file of a mount.
 	cluster := startCluster(t)
 	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path}
@@ -94,6 +98,7 @@ func TestExitingWriterCanBeKilled(t *testing.T) {
 }
 
 func TestIdleMountWithMappingSendsLittle(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const intervalSeconds, maxBytesPerSecond = 10, 100
 	cluster := startCluster(t)

@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestHangupCommitsBufferedWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t)
 	observer, writer := startMount(t, cluster), startMount(t, cluster, "--write-back")
 	file, err := os.Create(filepath.Join(writer.path, "file"))
@@ -33,6 +35,7 @@ func TestHangupCommitsBufferedWrites(t *testing.T) {
 // The unlock makes a thread of the mount wait in the kernel for a writeback that only the mount can finish.
 // It is not parallel: a process that another test starts would close its copy of the file, and wait for the same writeback.
 func TestKilledMountExitsDuringInvalidation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runDuringInvalidation(t, func(killed *mountProcess, unlocked <-chan error) {
 		require.NoError(t, killed.command.Process.Kill())
 		waitUntil(t, "the mount has exited", func() bool { return killed.command.Process.Signal(syscall.Signal(0)) != nil })
@@ -41,6 +44,7 @@ func TestKilledMountExitsDuringInvalidation(t *testing.T) {
 }
 
 func TestMountThatIsKilledWithItsWatchdogExits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runDuringInvalidation(t, func(killed *mountProcess, _ <-chan error) {
 		require.NoError(t, syscall.Kill(killed.findWatchdog(t), syscall.SIGKILL))
 		require.NoError(t, killed.command.Process.Kill())

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const snapshotsScript = `
@@ -51,6 +52,7 @@ require_failure reserved "$BLINDFS" mv /tree /.snapshots
 `
 
 func TestSnapshotsDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, flags := range []string{"", "--allow-other", "--write-back"} {
 		t.Run(flags, func(t *testing.T) {

@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestSplitReads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	f := newFixture(t, "--write-back")

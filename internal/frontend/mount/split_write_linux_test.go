@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func skipUnlessMountsMayTrace(t *testing.T) {
@@ -21,6 +23,7 @@ func skipUnlessMountsMayTrace(t *testing.T) {
 }
 
 func TestSplitWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	for name, flags := range map[string][]string{"Default": nil, "WriteBack": {"--write-back"}} {
@@ -99,6 +102,7 @@ func testWriteEndsAtResourceLimit(f *fixture) {
 }
 
 func TestOversizedWriteReturnsItsAtomicPrefix(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	const maxAtomicSize = 256 << 20

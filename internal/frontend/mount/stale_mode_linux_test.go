@@ -8,9 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestSetIDRulesUseNewMode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
 	}
@@ -42,6 +45,7 @@ func TestSetIDRulesUseNewMode(t *testing.T) {
 }
 
 func TestUserWriteClearsSetIDInBatchOfRoot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
 	}
@@ -64,6 +68,7 @@ func TestUserWriteClearsSetIDInBatchOfRoot(t *testing.T) {
 
 // No path leads to a mount that another one covers.
 func TestAccessUsesNewModeOnCoveredMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
 		t.Skip("acting as other users needs root")
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // runOnMountVariants runs each of cases with a mount B of each kind.
@@ -53,6 +54,7 @@ func (f *fixture) raceRenames(oldName, newName string, flags uint) (results [2]e
 }
 
 func TestConcurrentRenames(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const roundCount = 60
 	runOnMountVariants(t, map[string]func(*fixture){
 		"one rename of a source succeeds": func(f *fixture) {
@@ -99,6 +101,7 @@ func TestConcurrentRenames(t *testing.T) {
 }
 
 func TestWritesUseNoStaleName(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runOnMountVariants(t, map[string]func(*fixture){
 		"replaced file": func(f *fixture) {
 			f.writeFile(f.onB("file"), "v1")
@@ -195,6 +198,7 @@ func TestWritesUseNoStaleName(t *testing.T) {
 }
 
 func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	root := newFixture(t, "--write-back")
 	root.runCase("buffered writes are committed", func(f *fixture) {
@@ -229,6 +233,7 @@ func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
 }
 
 func TestLostLockFailsNoBufferedWriteOfAnotherProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster, "--write-back")

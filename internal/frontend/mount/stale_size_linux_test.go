@@ -15,9 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestStaleKernelSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"AppendFlag":                         testAppendFlag,
@@ -39,6 +42,7 @@ func TestStaleKernelSize(t *testing.T) {
 }
 
 func TestStaleKernelSizeWithWriteBack(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"AppendFlag":                     testAppendFlag,

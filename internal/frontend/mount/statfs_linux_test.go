@@ -9,9 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestStatfsReportsQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	for _, arguments := range [][]string{{"put", "-", "/file"}, {"quota", "default", "--limit", "1MiB"}} {

@@ -17,9 +17,11 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestFullDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	// Servers that restart at different moments also free space at different moments.
 	for _, restartInterval := range []time.Duration{0, 650 * time.Millisecond} {
@@ -75,6 +77,7 @@ func testFullDisk(t *testing.T, restartInterval time.Duration) {
 }
 
 func TestDamagedBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixtureWithOptions(t, devcluster.Options{StorageCount: 3})
 	for name, damage := range map[string]func(block []byte){

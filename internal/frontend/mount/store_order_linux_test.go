@@ -8,11 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // In each case, mount B stores into a mapping, and mount A then overwrites some of those bytes.
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestStoreBeforeOverwrite(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	allowLoss(t, lostStores)
 	const size = 16000
 	cluster := startCluster(t)
@@ -88,6 +91,7 @@ func (f *fixture) syncOverwrittenStore(mapping []byte, written string) error {
 
 // The test is not parallel, as above.
 func TestLostStoresPoisonFileUntilItIsClosed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	allowLoss(t, lostStores)
 	cluster := startCluster(t)
 	holder := startMount(t, cluster)

@@ -11,9 +11,11 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestFirstTmpfileOutlastsItsSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const sessionTimeout = 6 * time.Second
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: sessionTimeout}})

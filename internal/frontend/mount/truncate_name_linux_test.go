@@ -16,9 +16,11 @@ import (
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestTruncateByPathBesideConditionalChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFixture(t)
 	client, err := blindfs.Connect(f.Context(), f.cluster.ConfigPath())

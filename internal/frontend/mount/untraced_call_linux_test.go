@@ -13,9 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestUntracedCalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"LargeAppend":                  func(f *fixture) { testAppendCountIsExact(f, 2<<20, 1) },
@@ -31,6 +34,7 @@ func TestUntracedCalls(t *testing.T) {
 }
 
 func TestUntracedCallsWithWriteBack(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"AppendAcrossBatches": func(f *fixture) { testAppendCountIsExact(f, 7<<20, 1) },

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // getSplitCallSize returns more than any request holds. With -short, that assumes the default fs.fuse.max_pages_limit.
@@ -381,6 +382,7 @@ func (f *fixture) startBlockedCall(pager *mountProcess, value byte, call func([]
 }
 
 func TestMountWithoutCapabilityOfItsParentDoesNotStart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("a new capability set needs root")

@@ -11,10 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The test is not parallel, because the child processes of other tests would close its descriptors, which writes pages back.
 func TestWatchdogEvictsPages(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t)
 	rootA := startMount(t, cluster).path
 	for name, test := range map[string]func(*fixture, *mountProcess){

@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The reader continues at its offset, like tail -f.
 func TestReaderFollowsBufferedAppend(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const localRecord, otherRecord = "record of B\n", "record of A\n"
 	readToEnd := func(f *fixture, reader *os.File) string {

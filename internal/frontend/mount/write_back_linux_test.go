@@ -15,9 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestWriteBackCommits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, []string{"--write-back"}, map[string]func(*fixture){
 		"TruncateByPathAfterOpen":       testTruncateByPathAfterOpen,
@@ -30,6 +32,7 @@ func TestWriteBackCommits(t *testing.T) {
 
 // This test is not parallel, because another test's child process would keep a descriptor open until its exec.
 func TestFailedCommitOfBufferedWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	allowLoss(t, lostUntracedWrites)
 	runWithWriteBack(t, map[string]func(*fixture){
 		"CallsByPathAfterFailedSync": testCallsByPathAfterFailedSync,

@@ -11,10 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // Each call would fit into the quota without the buffered write that precedes it.
 func TestCallPastQuotaKeepsBufferedWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const bufferedSize, size = 2 << 20, 7 << 20
 	for name, call := range map[string]func(file, other *os.File) error{
@@ -45,6 +47,7 @@ func newQuotaFixture(t *testing.T) *fixture {
 }
 
 func TestOpenWithoutLookupKeepsTruncatedSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newQuotaFixture(t)
 	f.writeFile(f.onB("file"), repeatByte('a', 6<<20))
@@ -60,6 +63,7 @@ func TestOpenWithoutLookupKeepsTruncatedSize(t *testing.T) {
 
 // logrotate's copytruncate checks only write before it empties the log.
 func TestWriteFailsAfterAnotherClientHasUsedTheQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newQuotaFixture(t)
 	file := f.openFile(f.onA("log.1"), os.O_WRONLY|os.O_CREATE)

@@ -18,12 +18,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // requestSize is the largest request of the kernel, unless fs.fuse.max_pages_limit is raised.
 const requestSize = 1 << 20
 
 func TestWriteChangesOnlyItsRange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed, flags := range [][]string{{"--leases=on"}, {"--leases=off"}, {"--leases=on", "--write-back"}, {"--leases=off", "--write-back"}} {
 		t.Run(strings.Join(flags, ","), func(t *testing.T) {
@@ -149,6 +152,7 @@ func testLargeAppendsAfterTruncate(f *fixture) {
 }
 
 func TestAppendsAreExactAfterShortWrite(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
 		"O_APPEND":   func(f *fixture) { testAppendAfterShortWrite(f, os.O_APPEND, 0) },
@@ -178,6 +182,7 @@ func testAppendAfterShortWrite(f *fixture, openFlags, writeFlags int) {
 
 // A mount without a free descriptor cannot trace the first request of a call, and has one again for the second.
 func TestCallThatIsTracedFromItsSecondRequest(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
 	cluster := startCluster(t)

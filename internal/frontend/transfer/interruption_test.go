@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -31,6 +32,7 @@ func runWithVolume(t *testing.T, test func(*testing.T, *simcluster.Cluster, *vfs
 }
 
 func TestTransfersOutliveTheirSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithVolume(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 		ctx, path, data := t.Context(), filepath.Join(t.TempDir(), "file"), make([]byte, 48<<20)
 		rand.Read(data)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/sparse"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -83,6 +84,7 @@ func createTmpfsDirectory(t *testing.T) string {
 }
 
 func TestPutRepeatsAfterStoresIntoMapping(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	descriptor, err := unix.MemfdCreate("source", 0)
 	require.NoError(t, err)
 	defer unix.Close(descriptor)

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The handler blocks the connection's reader, so only the server's kernel responds.
 func TestSaturatedServerKeepsItsConnections(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	authority := newAuthority(t)
 	f := newTLSFixture(t, issueConfig(t, authority, serverPeer), issueConfig(t, authority, clientPeer))

@@ -23,6 +23,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -157,6 +158,7 @@ func resendRequest(c *caller, request recordedRequest) {
 
 // Each step makes changes, and undoes those that can be undone. Then each of its requests arrives once more.
 func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	recorder := newMutationRecorder(t)
 	configure := func(config *meta.Config) { config.Network = recordingNetwork{config.Network, recorder} }
 	simcluster.Run(t, simcluster.Options{MetaCount: 3, StorageCount: 4, ConfigureMeta: configure}, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -31,27 +31,32 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // FuzzClientRequests sends to every method that a client may call. The sender is a cluster administrator,
 // so the gate shields no handler.
 func FuzzClientRequests(f *testing.F) {
+	longtest.SkipUnlessEnabled(f)
 	fuzzRequests(f, rpc.Peer{Role: rpc.RoleClient, Name: "administrator"}, 3)
 }
 
 // FuzzStorageRequests sends as a registered storage server.
 func FuzzStorageRequests(f *testing.F) {
+	longtest.SkipUnlessEnabled(f)
 	fuzzRequests(f, rpc.Peer{Role: rpc.RoleStorage, Name: "storage1"}, 1)
 }
 
 // FuzzMetaRequests sends as a metadata server that is no member. Raft trusts the messages of members.
 func FuzzMetaRequests(f *testing.F) {
+	longtest.SkipUnlessEnabled(f)
 	fuzzRequests(f, rpc.Peer{Role: rpc.RoleMeta, Name: "replaced"}, 1)
 }
 
 // FuzzMemberRequests sends as a member of the metadata cluster, which alone may query shards, but no Raft messages.
 func FuzzMemberRequests(f *testing.F) {
+	longtest.SkipUnlessEnabled(f)
 	fuzzRequests(f, rpc.Peer{Role: rpc.RoleMeta, Name: "meta1"}, 1, "StepRaft", "InstallSnapshot", "Survey", "AddLearner")
 }
 

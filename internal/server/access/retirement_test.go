@@ -13,11 +13,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // Time is simulated, so the duration of a key rotation shows exactly whether it waited out a lease.
 func TestRetiredServerDelaysNoRevocation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, node := t.Context(), cluster.AddStorage()
 		administrator := cluster.Dial("first", nil)

@@ -7,11 +7,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The time is simulated, so only the network limits the rate.
 func TestSnapshotUsesHalfOfTheBandwidth(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for roundTrip, bytesPerSecond := range map[time.Duration]int{60 * time.Millisecond: 16 << 20, 3 * time.Millisecond: 2 << 20} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {

@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -149,9 +150,13 @@ func (f *faultInjector) heal() {
 }
 
 // The seed fixes the faults, but not Raft's election timeouts or the order of goroutines.
-func TestRandomFaults(t *testing.T) { runFaultSeeds(t, clusterOptions{retentionBytes: 64 << 10}) }
+func TestRandomFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runFaultSeeds(t, clusterOptions{retentionBytes: 64 << 10})
+}
 
 func TestRandomFaultsWithArchive(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFaultSeeds(t, clusterOptions{retentionBytes: 4 << 10, archiveBytes: 1 << 20})
 }
 
@@ -168,6 +173,7 @@ func runFaultSeeds(t *testing.T, options clusterOptions) {
 
 // Both groups move all the time, and change between 3 and 5 servers. Some moves are redirected before they end.
 func TestRandomFaultsDuringMoves(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -79,6 +80,7 @@ func TestServerWithLaggingGroupDoesNotTakeOver(t *testing.T) {
 
 // A follower that waits for a snapshot gets only heartbeats, which do not carry the leader's commit index.
 func TestServerAwaitingSnapshotDoesNotTakeOver(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2, segmentBytes: 256 << 10, retentionBytes: 16 << 10}, func(t *testing.T, c *testCluster) {
 		preferred := c.servers[1]
 		c.network.Isolate(preferred.name)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func (c *testCluster) selectServers(count int) (selected []*testServer) {
@@ -127,6 +128,7 @@ func TestRecoveryKeepsUnappliedTopology(t *testing.T) {
 
 // Group 1 moves to random servers while one of its holders is down. All servers that have a later log are then erased.
 func TestRecoveryContinuesFromReplicaThatMissedMove(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := sevenServers

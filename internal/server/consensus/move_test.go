@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // updateTopology ends the complete moves and calls modify, if group 0 has a leader. It reports whether that is committed.
@@ -161,6 +162,7 @@ func TestMoveAwayFromDeadServerAndDeadTarget(t *testing.T) {
 }
 
 func TestPowerLossAtEachStepOfMove(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for delay := time.Duration(0); delay < 12*tickInterval; delay += tickInterval {
 		runCluster(t, sevenServers, func(_ *testing.T, c *testCluster) {
 			c.commitToShard("a")

@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestRecoveredPanicInGroupEndsProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const childVariable = "CONSENSUS_TEST_PANIC"
 	if os.Getenv(childVariable) != "" {
 		g := &Group{}

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -60,6 +61,7 @@ func (c *testCluster) forceRejoin(lost ...*testServer) {
 
 // TestRecoveryKeepsLongestLog stops each survivor at a random command, and expects every command that one of them has.
 func TestRecoveryKeepsLongestLog(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := clusterOptions{serverCount: 5, replicaCount: 3, seed: seed, retentionBytes: int(seed%2) << 10}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -126,6 +127,7 @@ func TestSmallStateIsSentInsteadOfLongArchive(t *testing.T) {
 
 // More is committed during the transfer than a leader would keep in memory.
 func TestArchiveFollowsSlowSnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runOutage(t, func(t *testing.T, c *testCluster, absent *testServer, commands []string) {
 		c.network.SetHostFaults(absent.name, simnet.Faults{BytesPerSecond: 1 << 20})
 		before, during := makeCommands(30, 100_000), makeCommands(100, 5000)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 var smallOptions = Options{MemoryBytes: 256 << 10}
@@ -34,6 +36,7 @@ type modelTest struct {
 }
 
 func TestStoresMatchModel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

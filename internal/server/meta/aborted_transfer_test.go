@@ -13,12 +13,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // Raft aborts a transfer whose MsgTimeoutNow is lost, as it does if the successor acknowledges the last entry too late.
 func TestAbortedTransferForSlowLinksIsRepeated(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var remainingLossCount atomic.Int32
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount, config.ReplicaCount = 2, 3 }}
 	options.Observe = func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {

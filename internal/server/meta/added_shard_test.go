@@ -10,11 +10,13 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestAddedShardsElectLeadersWithoutFailedServer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount = 2 }}
 	for index := range options.MetaCount {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {

@@ -10,12 +10,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // meta2 and meta3 lead the two shards, so one of them delivers tombstones to the other.
 func TestDeletionBypassesFaultyLinkBetweenShardLeaders(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const fileCount = 200
 	faults := map[string]func(*simnet.Net){
 		"broken":  func(network *simnet.Net) { network.Partition([]string{"meta2"}, []string{"meta3"}) },

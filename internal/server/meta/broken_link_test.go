@@ -14,12 +14,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The first three servers lead the cluster group and the two shards. With seven, some follow the cluster group without a
 // vote, so they never campaign and keep their leader however long it is silent.
 func TestOneBrokenLinkFailsNoCall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, layout := range []struct {
 		serverCount, replicaCount int
 		links                     [][2]int

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -77,6 +78,7 @@ func (f *linkFixture) breakLinksOfMeta1(direction string, peers ...string) {
 
 // With five servers, meta1 holds no replica of shard 2, so no lagging replica keeps it from taking the cluster group back.
 func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for serverCount, peers := range map[int][]string{4: {"meta3", "meta4"}, 5: {"meta3", "meta4", "meta5"}} {
 		for _, direction := range []string{"both", "outgoing", "incoming"} {
 			t.Run(fmt.Sprint(serverCount, "/", direction), func(t *testing.T) {
@@ -112,6 +114,7 @@ func (f *linkFixture) setLinkFaults(servers, peers []string, faults simnet.Fault
 
 // A link of a low rate is congested only while meta1 leads.
 func TestClusterGroupMovesAwayFromSlowLinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, faults := range map[string]simnet.Faults{"delay": {MinDelay: 2 * time.Second, MaxDelay: 2 * time.Second}, "rate": {BytesPerSecond: 1000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -136,6 +139,7 @@ func TestClusterGroupMovesAwayFromSlowLinks(t *testing.T) {
 
 // Each voter seems better connected than the leader at times.
 func TestJitterMovesClusterGroupOncePerVoter(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		firstTerm, voters := f.getClusterGroupStatus().Term, []string{"meta1", "meta2", "meta3"}
 		f.setLinkFaults(voters, []string{"meta4", "meta5"}, simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 800 * time.Millisecond})
@@ -198,6 +202,7 @@ func runWithBrokenLink(t *testing.T, test func(*testing.T, *linkFixture)) {
 }
 
 func TestServerRegainsVoteBehindBrokenLinkToLeader(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
 		f.cluster.Meta[1].Crash()
 		f.changeFiles(t, 0)
@@ -213,6 +218,7 @@ func TestServerRegainsVoteBehindBrokenLinkToLeader(t *testing.T) {
 }
 
 func TestPreferredLeaderReturnsWithLinkToRestartedServer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
 		f.cluster.Meta[1].Crash()
 		f.cluster.Meta[1].Start()
@@ -225,6 +231,7 @@ func TestPreferredLeaderReturnsWithLinkToRestartedServer(t *testing.T) {
 }
 
 func TestBothEndsOfBrokenLinkRestart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
 		f.cluster.Meta[0].Crash()
 		f.cluster.Meta[1].Crash()

@@ -16,12 +16,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // Each mutation is ended at a series of moments, by its deadline or by closing its client. Every one of them
 // writes an audit entry or an entry of the root.
 func TestDefiniteErrorMeansNoEffect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	type mutation func(ctx context.Context, caller *client.Client, volume *client.Volume, name string) error
 	for description, mutate := range map[string]mutation{
 		"create volume": func(ctx context.Context, c *client.Client, _ *client.Volume, name string) error {

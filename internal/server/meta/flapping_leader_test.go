@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -44,6 +45,7 @@ func TestCrashLoopKeepsNoLockOfCrashedClient(t *testing.T) {
 
 // The shard's preferred leader takes it back after each restart, and the grace period of deleted files restarts in each term.
 func TestCrashLoopKeepsNoDeletedFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, uptime := range []time.Duration{5 * time.Second, 7 * time.Second, 12 * time.Second} {
 		t.Run(uptime.String(), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -193,6 +194,7 @@ func TestForceRejoinAcceptsLostServerThatTheSurvivorMissed(t *testing.T) {
 }
 
 func TestForceRejoinRefusesWithoutAddedServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
 		if config.Name <= "meta3" {
 			config.AddedMembers = nil
@@ -230,6 +232,7 @@ func TestForceRejoinRefusesWithoutAddedServers(t *testing.T) {
 
 // The only shard is on three of five servers, and the disk of one of those is intact but not mounted.
 func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isDeclared := range []bool{false, true} {
 		options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
 		simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {

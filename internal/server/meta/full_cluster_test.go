@@ -14,14 +14,17 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestRetryingWritersResumeAfterDeletion(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	require.NoError(t, retryAppendsInFullCluster(t, 4, 3_000_000, 2*time.Minute))
 }
 
 func TestManyRetryingWritersResumeAfterDeletion(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	err := retryAppendsInFullCluster(t, 8, 4_500_000, 30*time.Second)
 	knownbug.ExpectIntermittentFailure(t, "known37", func(t require.TestingT) { require.NoError(t, err) })
 }

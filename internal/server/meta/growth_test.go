@@ -24,6 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -189,6 +190,7 @@ func TestClientThatIgnoresAddedShardsIsRefused(t *testing.T) {
 }
 
 func TestBusyShardsGetDifferentLeaders(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 5 }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		o, volume := newOperator(t, cluster), cluster.OpenVolume("writer")

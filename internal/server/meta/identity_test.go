@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -282,6 +283,7 @@ func (t *identityTest) runMisfit(m misfit, isClusterHealthy bool) {
 }
 
 func TestNoSingleServerDamagesTheOthers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range *identitySeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

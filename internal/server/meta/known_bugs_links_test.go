@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -52,6 +53,7 @@ func (f *linkFixture) slowLinksToShard2() {
 
 // Each restart of meta2 elects meta1 or meta3, and each of them transfers the group only once in 5 minutes.
 func TestClusterGroupMovesAwayFromSlowLinksAgain(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		f.slowLinksToShard2()
 		for range 2 {
@@ -66,6 +68,7 @@ func TestClusterGroupMovesAwayFromSlowLinksAgain(t *testing.T) {
 }
 
 func TestBusyClusterGroupMovesToSlowSuccessor(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		operator := newOperator(t, f.cluster)
 		ctx, cancel := context.WithCancel(t.Context())

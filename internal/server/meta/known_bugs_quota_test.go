@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -44,6 +45,7 @@ func TestGrowthWithinQuotaNeedsOnlyItsShard(t *testing.T) {
 }
 
 func TestAppendThatWaitsForShareTimesOutDespiteOverwrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
 	const timeout = 10 * time.Second
 	for _, hasOverwrites := range []bool{false, true} {

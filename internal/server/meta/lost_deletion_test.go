@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestRecoveryCancelsDelayedDeletions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const deletionDelay = 2 * time.Minute // It outlasts the recovery.
 	options := simcluster.Options{MetaCount: 3, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.DeletionDelay = deletionDelay }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -33,6 +34,7 @@ func (s *recoveryScenario) addShardsAndFiles() {
 
 // In the missed case, the storage servers see no map between the lost shards and the new ones of the same numbers.
 func TestRecoveryLosesAddedShards(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isRecoveryMissed := range []bool{false, true} {
 		t.Run(fmt.Sprint("missed=", isRecoveryMissed), func(t *testing.T) {
 			t.Parallel()

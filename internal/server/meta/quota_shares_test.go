@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -37,6 +38,7 @@ func TestQuotaIsDividedOverSlowLinks(t *testing.T) {
 }
 
 func TestGrowthNearQuotaDoesNotStarve(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const writerCount, limit = 150, 1 << 21
 	simcluster.Run(t, simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 16 }}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, f := t.Context(), newQuotaFixture(t, cluster, limit)
@@ -85,6 +87,7 @@ func startAppenders(t *testing.T, cluster *simcluster.Cluster, file format.FileI
 }
 
 func TestTruncateOvertakesAppendsThatWaitForShare(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
 	for _, appenderCount := range []int{2, 8} {
 		t.Run(fmt.Sprint(appenderCount, " appenders"), func(t *testing.T) {
@@ -120,6 +123,7 @@ func TestTruncateOvertakesAppendsThatWaitForShare(t *testing.T) {
 
 // Only the final length of a combined commit is checked, so no operation in it may see a larger one.
 func TestAppendsThatRaceTruncatesStayWithinQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const limit = 6
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		f := newQuotaFixture(t, cluster, limit)

@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -57,6 +58,7 @@ func writeBlock(file io.WriterAt, index int64) error {
 }
 
 func TestDescriptorFailsAfterRecoveryHasLostItsCommit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, kind := range []string{"SDK", "write-back", "write-through"} {
 		t.Run(kind, func(t *testing.T) {
 			runWithLaggingShard(t, func(s *laggingShardScenario) {

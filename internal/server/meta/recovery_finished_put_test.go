@@ -23,6 +23,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -111,6 +112,7 @@ func (s *laggingShardScenario) requireDamaged(volume *client.Volume, name string
 }
 
 func TestRecoveryPublishesNoIntermediateStateOfFinishedPut(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		volume, err := (*blindfs.Client)(vfs.NewClient(s.admin, simcluster.VolumeName)).Volume(s.Context(), "")
 		require.NoError(s, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -57,6 +58,7 @@ func TestSurvivingContentsOfRotatedLogCanBeRead(t *testing.T) {
 }
 
 func TestIncompleteFileIsReadUpToItsMissingBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const size = 40*format.BlockSize + 100
 	for _, lostOffset := range []int{size, 17 * format.BlockSize} {
 		runWithLaggingShard(t, func(s *laggingShardScenario) {

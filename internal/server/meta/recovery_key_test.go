@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -48,6 +49,7 @@ func TestSurvivorsOfAShardHaveTheKeysOfItsData(t *testing.T) {
 }
 
 func TestShardAcceptsNoDataWhoseKeyItsServersCannotCopy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var failsCopies atomic.Bool
 	failCopy := func(request rpc.Message) {
 		if copyRequest, isCopy := request.(*wire.CopyLogRequest); isCopy && failsCopies.Load() {

@@ -8,11 +8,13 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The holder's record survives with its earlier lease, but the recovery loses the later one.
 func TestRecoveryEndsReadLeases(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		early := s.createInOtherShard(simcluster.VolumeName, "early", []byte("old"))
 		late := s.createInOtherShard(simcluster.VolumeName, "late", []byte("old"))

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -49,6 +50,7 @@ func (s *laggingShardScenario) createInShard(name string, isInNameShard bool) fo
 }
 
 func TestNewNameRequiresOwnCommits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isInNameShard := range []bool{false, true} {
 		t.Run(fmt.Sprint("isInNameShard=", isInNameShard), func(t *testing.T) {
 			runWithLaggingShard(t, func(s *laggingShardScenario) {

@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -47,6 +48,7 @@ func (s *laggingShardScenario) writeBackup(baseName, snapshotName string) error 
 }
 
 func TestSnapshotThatAShardHasLostIsReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isShardAdded := range []bool{false, true} {
 		t.Run(fmt.Sprint("added ", isShardAdded), func(t *testing.T) {
 			runWithLaggingShard(t, func(s *laggingShardScenario) {
@@ -89,6 +91,7 @@ func TestSnapshotThatPredatesARecoveredShardIsIntact(t *testing.T) {
 
 // A snapshot of feature level 1 has no shard count, so the added shard may have lost it.
 func TestDiffOfSnapshotWithoutShardCountComparesTrees(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		require.NoError(s, findClusterLeader(s, s.cluster).CreateFirstSnapshotAtLevel1(s.Context(), s.fetchVolumeID(), "old"))
 		info, err := s.admin.GetSnapshot(s.Context(), s.fetchVolumeID(), "old")

@@ -28,6 +28,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -403,6 +404,7 @@ func newRecoveryScenario(t *testing.T, cluster *simcluster.Cluster, seed uint64)
 // TestForceRejoin searches for a history in which force-rejoin loses more than the commits that only the lost servers
 // had, in which fsck misses a lost file, or after which something does not work.
 func TestForceRejoin(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range *recoverySeedCount / 2 {
 		t.Run(fmt.Sprint("drain", seed), func(t *testing.T) {
 			t.Parallel()
@@ -472,6 +474,7 @@ func removePrerequisites(request rpc.Message) {
 
 // Without prerequisites the shard keeps more that the cluster group loses, so neither variant covers the other.
 func TestForceRejoinWithShardAhead(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, edit := range map[string]func(rpc.Message){"current": func(rpc.Message) {}, "without prerequisites": removePrerequisites} {
 		for seed := range *recoverySeedCount / 4 {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {

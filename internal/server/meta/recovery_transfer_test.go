@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -45,6 +46,7 @@ func (s *recoveryScenario) newInterruptedReader(data []byte) io.Reader {
 }
 
 func TestPutFailsAcrossRecovery(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newRecoveryScenario(t, cluster, 0)
 		s.connect()
@@ -59,6 +61,7 @@ func TestPutFailsAcrossRecovery(t *testing.T) {
 }
 
 func TestRestoreFailsAcrossRecoveryAndResumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var stream bytes.Buffer
 	var expectedBytes uint64
 	getStoredBytes := func(s *recoveryScenario) (storedBytes uint64) {

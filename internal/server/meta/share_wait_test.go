@@ -9,11 +9,13 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The quorum of another shard is lost for a minute, while one client keeps overwriting the file's last block.
 func TestGrowthWaitsForShareDuringOverwrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const fileCount, limit, downShard, otherShard = 150, 1000, 4, 8
 	const growthBytes, timeout = (limit - fileCount - 10) * format.BlockSize, 10 * time.Second
 	for _, scenario := range []struct {

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestClusterGroupMovesAtMostOnceToVoterWithSlowDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
 		firstTerm := f.getClusterGroupStatus().Term
 		f.cluster.Meta[1].Crash()
@@ -62,6 +64,7 @@ func TestServerRegainsVoteBesideSlowDisk(t *testing.T) {
 }
 
 func TestServerRegainsVoteIfBarrierOutlastsItsTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
 		f.cluster.Meta[1].Crash()
 		time.Sleep(5 * time.Second)

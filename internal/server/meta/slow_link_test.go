@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -28,6 +29,7 @@ func runWithSlowRoundTrips(t *testing.T, options simcluster.Options, test func(*
 }
 
 func TestDistantServerRejoins(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSlowRoundTrips(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster, roundTrip time.Duration) {
 		f := newQuotaFixture(t, cluster, 0)
 		cluster.Meta[2].Crash()
@@ -71,6 +73,7 @@ func TestShardStaysWithNearbyLeader(t *testing.T) {
 }
 
 func TestTombstonesReachDistantShard(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const fileCount = 300
 	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 4 }}
 	runWithSlowRoundTrips(t, options, func(t *testing.T, cluster *simcluster.Cluster, roundTrip time.Duration) {

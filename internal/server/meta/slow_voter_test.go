@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -43,6 +44,7 @@ func runWithSlowVoter(t *testing.T, serverCount int, syncDelay time.Duration, te
 }
 
 func TestElectionWaitsForVoterWithSlowDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, testCase := range []struct {
 		serverCount int
 		syncDelay   time.Duration

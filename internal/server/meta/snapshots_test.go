@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -55,6 +56,7 @@ func (f snapshotFixture) setSchedule(t *testing.T, keepCount uint32) {
 }
 
 func TestRetentionSparesHeldAndManualSnapshots(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSnapshotTest(t, simcluster.Options{}, func(t *testing.T, f snapshotFixture) {
 		_, err := f.volume.CreateSnapshot(t.Context(), "manual")
 		require.NoError(t, err)

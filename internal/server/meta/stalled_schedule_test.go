@@ -10,10 +10,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestScheduleAtSnapshotLimitIsUnhealthy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSnapshotTest(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, f snapshotFixture) {
 		getStatus := func() *wire.ClusterStatus {
 			status, err := session.CallCluster(t.Context(), f.administrator.Client, wire.GetStatus, &wire.Empty{})

@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -40,6 +41,7 @@ func (f snapshotFixture) countDeletedVolumes(t *testing.T) int {
 }
 
 func TestPurgeIgnoresWallClocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, deletionOffset := range []time.Duration{-year, 0, year} {
 		t.Run(deletionOffset.String(), func(t *testing.T) {
 			runSnapshotTest(t, simcluster.Options{ConfigureMeta: shortenUndeletePeriod}, func(t *testing.T, f snapshotFixture) {
@@ -64,6 +66,7 @@ func TestPurgeIgnoresWallClocks(t *testing.T) {
 }
 
 func TestWrongClocksExpireNoScheduledSnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSnapshotTest(t, simcluster.Options{}, func(t *testing.T, f snapshotFixture) {
 		f.setSchedule(t, 3)
 		time.Sleep(time.Second)

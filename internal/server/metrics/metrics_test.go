@@ -24,6 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/metrics"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -82,6 +83,7 @@ func runPromtool(t *testing.T, input string, arguments ...string) {
 }
 
 func TestMetrics(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	scrapes := scrapeCluster(t)
 	all := strings.Join(slices.Collect(maps.Values(scrapes)), "")
 

@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // fillGroups writes blockCount blocks to each group, in equal fragments of one file, and returns the number of blocks.
@@ -35,6 +36,7 @@ func hasFullServer(status *wire.ClusterStatus) bool {
 }
 
 func TestNearlyFullClusterRecoversFromEviction(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runCluster(t, 4, func(c *testCluster) { c.storageConfig.CapacityBytes = 24 << 20 }, func(c *testCluster) {
 		blockCount := c.fillGroups(700)
 		disk := c.crashServer("s0")

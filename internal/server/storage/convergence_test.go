@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -194,6 +195,7 @@ func TestFeedIsFollowedWhilePeersAreUnreachable(t *testing.T) {
 
 // Each round applies one fault under load, and the cluster must converge before the next.
 func TestRandomFaultsConverge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			configure := func(c *testCluster) {

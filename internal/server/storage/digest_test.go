@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func disableEviction(c *testCluster) { c.metaConfig.Cluster.EvictionDelay = time.Hour }
@@ -55,6 +56,7 @@ func TestWrongCursorsCostOnlyListingsOfDifferingGroups(t *testing.T) {
 
 // Files of both shards share a group, whose fragments fill several pages and split windows between them.
 func TestListingFindsDifferencesOnEveryPage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const blocksPerFile = 700
 	runCluster(t, 3, disableEviction, func(c *testCluster) {
 		var files []format.FileID

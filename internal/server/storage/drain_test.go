@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // smallCapacityBytes is too little for a group of writeLargeFiles.
@@ -54,6 +55,7 @@ func (c *testCluster) countGroups(name string) uint32 {
 
 // The only other server in the failure domain of s0 lacks space, so the drain of a running s0 waits.
 func TestDrainOfDeadServerStartsRepairAtOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, kill := range map[string]func(*testCluster){
 		"marked down":         func(c *testCluster) { c.crashServer("s0"); time.Sleep(10 * time.Second) },
 		"not yet marked down": func(c *testCluster) { c.crashServer("s0") },

@@ -16,6 +16,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // restartWithReadErrors crashes a server and starts it again. Its segment files return EIO while the result is set.
@@ -37,6 +38,7 @@ func (c *testCluster) restartWithReadErrors(name string) *atomic.Bool {
 // TestReadErrorsLoseNoBlock searches for a sequence of read errors, scrubs, moves, crashes and late commits after
 // which a referenced block is gone. No fault changes a byte, so every block must regain its three copies.
 func TestReadErrorsLoseNoBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			configure := func(c *testCluster) {
@@ -100,6 +102,7 @@ func runWithReadErrors(w *workload, random *rand.Rand) {
 }
 
 func TestDrainEndsWithUnreadableBlockAndKeepsLastCopy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runCluster(t, 4, nil, func(c *testCluster) {
 		blocks := c.writeBlocks(c.createFile(0), 0, 2)
 		time.Sleep(time.Minute)

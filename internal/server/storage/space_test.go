@@ -9,10 +9,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The overwrites take no simulated time, so they outrun the deletion delay and compaction.
 func TestWritersWaitForGarbageAndFailOnlyWhenLiveDataFillsDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const (
 		capacity    = 32 << 20
 		writeBlocks = 8

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func newNames(count int) (names []string) {
@@ -92,6 +93,7 @@ func TestGrowthCopiesOnlyTheNewServersShare(t *testing.T) {
 }
 
 func TestRandomChangesConverge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(50) {
 		random, names := rand.New(rand.NewPCG(seed, 0)), newNames(40)
 		topology := New(names[:5+random.IntN(10)], 2+random.IntN(30), 5)

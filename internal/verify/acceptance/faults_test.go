@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/verify/chaos"
 	"github.com/blindfs/blindfs/internal/verify/history"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const (
@@ -38,6 +39,7 @@ func requireOnlyKnownViolations(t *testing.T, report *chaos.Report) {
 }
 
 func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	report, err := chaos.Run(t.Context(), chaos.Options{
 		Executable: devclustertest.GetExecutable(t), Directory: t.TempDir(),
@@ -133,6 +135,7 @@ func buildWithReplacement(t *testing.T, sourcePath, original, replacement string
 }
 
 func TestCheckerRejectsServersWithBrokenCommitCheck(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	executable := buildWithReplacement(t, "../../server/meta/content/commit.go", "if e.hasConflict(request) {", "if e.hasConflict(request) && false {")
 	cluster := devclustertest.Start(t, devcluster.Options{Executable: executable})
@@ -145,6 +148,7 @@ func TestCheckerRejectsServersWithBrokenCommitCheck(t *testing.T) {
 }
 
 func TestAcknowledgedDataSurvivesKillingEveryServer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	restartAll := func() {

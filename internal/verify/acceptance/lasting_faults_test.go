@@ -9,10 +9,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/verify/chaos"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // Each pair of faults takes a cluster for 38 s, so only two run here. 'blindfs chaos lasting' runs all kinds.
 func TestNoCallFailsOrStallsUnderLastingFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for metaKind, storageKind := range map[string]string{chaos.KindBrokenLink: chaos.KindWriteErrors, chaos.KindForeignDisk: chaos.KindSlowClientLink} {
 		t.Run(metaKind+","+storageKind, func(t *testing.T) {

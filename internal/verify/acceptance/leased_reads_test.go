@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -44,6 +45,7 @@ func traceLeasedReads(t *testing.T, length, bufferSize int) (trace []string) {
 }
 
 func TestLeasedReadsHideLengthWithinEdgeBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	countLookups := func(trace []string) int { return strings.Count(strings.Join(trace, ""), "LookupRequest") }
 	for _, bufferSize := range []int{1, 512, 3000, format.BlockSize, 1 << 20} {

@@ -23,6 +23,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -113,6 +114,7 @@ func readUntilBelow(descriptor int, bufferSize int64, minByteCount int) (int, er
 }
 
 func TestMountRequestsHideLengthWithinEdgeBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("FUSE is not available: %v", err)
 	}

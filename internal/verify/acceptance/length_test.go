@@ -24,6 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -146,6 +147,7 @@ func traceCopies(t *testing.T, length int64) (trace [2]string) {
 }
 
 func TestCopiesHideLengthWithinEdgeBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, edge := range []int64{format.StripeBlocks, format.StripeBlocks + 1, 2*format.StripeBlocks - 1} {
 		expected := traceCopies(t, edge*format.BlockSize)
@@ -165,6 +167,7 @@ func TestRequestsHideLengthsOfTwoVersions(t *testing.T) {
 }
 
 func TestRequestsHideLengthWithinEdgeBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	for _, edge := range []int64{1, 2, 16, 32, 64, format.FragmentBlocks, format.StripeBlocks} {

@@ -20,6 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/history"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -213,12 +214,14 @@ func requireSameRequests(t *testing.T, clientCount int, histories [2][][]call) s
 }
 
 func TestDirectRequestsHideOffsetsWithinBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	histories, _ := generateHistories(1, 1, false)
 	require.Contains(t, requireSameRequests(t, 1, histories), "CommitRequest")
 }
 
 func TestQueuedRequestsHideOffsetsWithinBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	histories, _ := generateHistories(2, 3, true)
 	require.Contains(t, requireSameRequests(t, 3, histories), "SubmitRequest")
@@ -226,6 +229,7 @@ func TestQueuedRequestsHideOffsetsWithinBlocks(t *testing.T) {
 
 // The histories that the previous test leaves out may differ in the conflicting attempt, and in nothing else.
 func TestOnlyConflictingAttemptRevealsItsEdgeBlock(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	histories, leakingSteps := generateHistories(2, 3, false)
 	require.NotEmpty(t, leakingSteps)

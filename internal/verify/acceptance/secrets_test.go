@@ -37,6 +37,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -181,6 +182,7 @@ func scanTree(t *testing.T, disk vfs.FS, path string, values patterns) (found []
 }
 
 func TestServerDisksAndLogsHoldNoSecret(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{})
 	file, err := config.Load(cluster.ConfigPath())

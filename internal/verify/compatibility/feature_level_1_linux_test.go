@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/dav"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // This file writes and checks the records that feature level 1 adds.
@@ -93,6 +94,7 @@ func writeWebDAVLock(t *testing.T, volume *blindfs.Volume) {
 }
 
 func TestFeatureLevel1RecordsOpen(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t, extractArchive(t, featureLevel1Archive))
 	checkCreationTime(t, cluster)
 	checkHoldAndSchedule(t, cluster)
@@ -108,6 +110,7 @@ func TestFeatureLevel1RecordsOpen(t *testing.T) {
 }
 
 func TestFeatureLevel1IncrementRestores(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := extractArchive(t, featureLevel1Archive)
 	eraseCluster(t, directory)
 	cluster := startCluster(t, directory)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // This file writes and checks the records of feature level 2 that the archive's other steps do not produce.
@@ -38,6 +39,7 @@ func writeDeletedVolume(t *testing.T, cluster testCluster) {
 }
 
 func TestFeatureLevel2RecordsOpen(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t, extractArchive(t, featureLevel2Archive))
 	checkHoldAndSchedule(t, cluster)
 	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkSnapshots(t, volume) })

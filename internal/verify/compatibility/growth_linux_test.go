@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // This file writes and checks the records of feature level 1 that no file shows: stripe records, read leases,
@@ -73,6 +74,7 @@ func writeLeasedFiles(t *testing.T, cluster testCluster) (overwritePage func()) 
 }
 
 func TestGrownClusterOpens(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := extractArchive(t, featureLevel1Archive)
 	checkShardRecords(t, directory)
 	cluster := startCluster(t, directory)

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/server/process"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const permissionDeniedExitCode = 4
@@ -48,7 +49,10 @@ func extractArchive(t *testing.T, name string) (directory string) {
 	return directory
 }
 
-func TestClusterOpens(t *testing.T) { forEachArchive(t, checkClusterOpens) }
+func TestClusterOpens(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	forEachArchive(t, checkClusterOpens)
+}
 
 func checkClusterOpens(t *testing.T, directory string) {
 	cluster := startCluster(t, directory)
@@ -91,6 +95,7 @@ func eraseCluster(t *testing.T, directory string) {
 }
 
 func TestBackupRestores(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	forEachArchive(t, func(t *testing.T, directory string) {
 		eraseCluster(t, directory)
 		checkRestore(t, startCluster(t, directory), backupName)
@@ -98,6 +103,7 @@ func TestBackupRestores(t *testing.T) {
 }
 
 func TestBackupExtracts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startCluster(t, extractArchive(t, format1Archive))
 	cluster.run(administrator, "", "volume", "create", "copy")
 	cluster.run(administrator, "", "backup", "extract", backupName, "/", "copy:/", "--yes")
@@ -124,6 +130,7 @@ func checkRestore(t *testing.T, cluster testCluster, backupPath string) {
 }
 
 func TestServerRefusesNewerDataDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	raiseVersion := map[string]func(t *testing.T, dataDirectory string){
 		"meta-1": func(t *testing.T, dataDirectory string) {
 			markers, err := filepath.Glob(filepath.Join(dataDirectory, "marker.layout.*"))

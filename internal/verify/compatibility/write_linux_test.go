@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 var shouldWrite = flag.Bool("write", false, "write the archive of the current format and feature level, which must not exist yet")
@@ -29,6 +30,7 @@ var shouldWrite = flag.Bool("write", false, "write the archive of the current fo
 // So the archive has data both in the databases and in logs that must be replayed. Without -write
 // the archive is temporary, which shows that the commands that produce it still succeed.
 func TestWriteArchive(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	archivePath := filepath.Join(t.TempDir(), "archive.tar.gz")
 	if *shouldWrite {
 		archivePath = getArchivePath(fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel))

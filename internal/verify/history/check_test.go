@@ -12,6 +12,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // makeSequence returns operations of different clients, each of which returns before the next call.
@@ -177,6 +179,7 @@ func isLinearizableWithoutPruning(operations []Operation) bool {
 
 // Tiny sizes and alphabets make sizes and payloads recur, which is where pruning could go wrong.
 func TestPruningAgreesWithPlainSearch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	verdictCounts := map[bool]int{}
 	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -205,6 +208,7 @@ func TestPruningAgreesWithPlainSearch(t *testing.T) {
 }
 
 func TestCheckDecidesRacesOf128Clients(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(5) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		operations := generateHistory(random, 128, 2000, 500, func(client int) Operation {

@@ -10,12 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // A writer that exits after its append ends its term as the combiner, which costs each waiting append one of its
 // bounded attempts. Enough must remain for a failover.
 func TestShortLivedAppendersSurviveFailovers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const writerCount, failoverCount, record = 24, 6, "record"
 	simcluster.Run(t, simcluster.Options{MetaCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {

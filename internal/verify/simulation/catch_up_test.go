@@ -11,12 +11,14 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The random faults are rarely long enough for entries to leave memory, so these runs begin with one that is.
 func TestCatchUpSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, func(s *simulation) { s.catchUp = &catchUpObserver{commitIndices: map[raftPosition]uint64{}} })
 }
 

@@ -10,12 +10,14 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The other two metadata servers are a quorum with a fast link.
 func TestLeaderBehindCongestedLinksIsReplaced(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
 		volume := cluster.OpenVolume("client")
 		createFile(t, volume, "file", nil)

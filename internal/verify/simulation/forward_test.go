@@ -17,12 +17,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // The partition outlasts the session timeout, and each of the three servers leads some group.
 func TestCallsProceedPastUnreachableLeader(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const roundCount = 100
 	writers := []string{"client1", "client2", "client3"}
 	for name, hosts := range map[string][]string{

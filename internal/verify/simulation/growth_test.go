@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -24,6 +25,7 @@ const grownShardCount = 2 * shardCount
 // TestSeedsWithAddedShards puts files in added shards. TestSeedsWithShardMoves creates its checked files before it
 // adds any, and its moves keep them from opening.
 func TestSeedsWithAddedShards(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, func(s *simulation) {
 		if s.growth = new(growthWorkload); s.seed%2 == 0 {
 			s.snapshots = &snapshotWorkload{}

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -21,6 +22,7 @@ var directPutOptions = simcluster.Options{StorageCount: 3, ConfigureMeta: func(c
 
 // Clients rotate the forwarder, so storage1 hangs both as the forwarder and as its peer. The clock is virtual.
 func TestHungStorageServerDelaysWritesBriefly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	hung, peers, writer := []string{"storage1"}, []string{"storage2", "storage3"}, []string{"writer"}
 	faults := map[string]func(*simcluster.Cluster){
 		"crashed":               func(c *simcluster.Cluster) { c.Storage[0].Crash() },

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -27,6 +28,7 @@ const (
 // TestSeedsWithLastingFaults keeps its faults for longer than any timeout, but leaves quorums. So no call may fail or stall.
 // A run has few faults, so it takes three times as many seeds.
 func TestSeedsWithLastingFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeedCount(t, 3**seedCount, func(s *simulation) {
 		if s.lasting = (&lastingWorkload{}); s.seed%4 == 0 {
 			s.replicaCount = 3

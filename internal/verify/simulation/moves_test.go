@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 
 // TestSeedsWithShardMoves adds and drains metadata servers, and moves and adds shards, during the faults.
 func TestSeedsWithShardMoves(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, func(s *simulation) {
 		s.replicaCount = choose(s.newRandom("replicas"), []int{3, 3, 5})
 		if s.seed%2 == 0 {

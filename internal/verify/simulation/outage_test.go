@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -36,6 +37,7 @@ func requireContents(t *testing.T, volume *client.Volume, file format.FileID, ex
 }
 
 func TestFullDisks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const recordSize = 100_001
 	releases := map[string]func(context.Context, *client.Volume, format.FileID) error{
 		"truncate": func(ctx context.Context, volume *client.Volume, file format.FileID) error {

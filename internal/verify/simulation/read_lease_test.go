@@ -19,12 +19,16 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // TestLeaseSeeds is TestSeeds with read leases. Its files change too often to be leased for long, so the clients also
 // poll counters that change every few seconds.
-func TestLeaseSeeds(t *testing.T) { runSeeds(t, func(s *simulation) { s.leases = &leaseWorkload{} }) }
+func TestLeaseSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runSeeds(t, func(s *simulation) { s.leases = &leaseWorkload{} })
+}
 
 const countersPerKind = 4
 

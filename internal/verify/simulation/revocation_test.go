@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -23,6 +24,7 @@ import (
 // A third of the clients poll for the newest keyring, so they can be an epoch ahead of the shard. The
 // others learn of an epoch only from a refusal, and half of those only look names up.
 func TestNamesAreLinearizableDuringRevocations(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const clientCount, revocationCount = 6, 12
 	for seed := range uint64(3) {
 		simcluster.Run(t, simcluster.Options{Seed: seed}, func(t *testing.T, cluster *simcluster.Cluster) {

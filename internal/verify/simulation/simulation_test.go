@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -36,7 +37,10 @@ const (
 
 var baseNetwork = simnet.Faults{MinDelay: 200 * time.Microsecond, MaxDelay: 2 * time.Millisecond}
 
-func TestSeeds(t *testing.T) { runSeeds(t, func(*simulation) {}) }
+func TestSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runSeeds(t, func(*simulation) {})
+}
 
 func runSeeds(t *testing.T, configure func(*simulation)) { runSeedCount(t, *seedCount, configure) }
 

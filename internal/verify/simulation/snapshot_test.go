@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/history"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -26,6 +27,7 @@ const maxMarkCount = 1500
 
 // TestSnapshotSeeds is TestSeeds with a client that creates and deletes snapshots.
 func TestSnapshotSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSeeds(t, func(s *simulation) { s.snapshots = &snapshotWorkload{} })
 }
 

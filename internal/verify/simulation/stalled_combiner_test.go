@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -33,6 +34,7 @@ func openWriters(cluster *simcluster.Cluster, link simnet.Faults) map[string]*cl
 
 // In each case the combiner's lease renewals still reach the leader. The clock is virtual.
 func TestStalledCombinerDelaysOthersBriefly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const appendCount = 16
 	// Frames that are sent later overtake the delayed ones. Seeds 302638 and 304057 found this.
 	delayFrames := func(net *simnet.Net) {

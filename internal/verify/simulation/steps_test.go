@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/history"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -115,6 +116,7 @@ type interruption struct {
 // TestTruncateInterruptedAtEveryStep stops a truncating client after its first frame, then in a new
 // cluster after its second, and so on until the truncate needs no more.
 func TestTruncateInterruptedAtEveryStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	interruptions := map[string]interruption{
 		"killed":                  {resetsConnections: true, duration: time.Second},
 		"paused past its lease":   {duration: time.Second},

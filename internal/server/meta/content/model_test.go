@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // modelBlocks spans more stripes than the fixture has placement groups.
@@ -48,6 +49,7 @@ type model struct {
 }
 
 func TestModel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

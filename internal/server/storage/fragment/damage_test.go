@@ -18,6 +18,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // injectReadErrors fails the reads of segment files with EIO while shouldFail returns true.
@@ -33,6 +34,7 @@ func injectReadErrors(fileSystem vfs.FS, shouldFail func(offset int64) bool) vfs
 // TestReadErrorsRemoveNothing runs random calls, compactions and crashes while all or some reads fail. Whenever the
 // reads work again, the store must return every block that was put and not removed, and no file may hold an erased one.
 func TestReadErrorsRemoveNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 func TestFailedManifestWriteStopsOnlyStoreAndLosesNothing(t *testing.T) {
@@ -41,6 +42,7 @@ func TestFailedManifestWriteStopsOnlyStoreAndLosesNothing(t *testing.T) {
 
 // An open file would keep the drive from being unmounted.
 func TestStoreOnFailedDriveClosesEveryFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for workingCount := int64(0); workingCount < 1500; workingCount += 1 + workingCount/100 {
 		var operationCount atomic.Int64
 		disk, writeOpenFiles := vfstest.WithOpenFileTracking(vfs.NewMem())

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // mountSmallFileSystem returns the directory of a new file system. It needs the right to mount.
@@ -67,6 +68,7 @@ func (f *competingFS) Rename(oldName, newName string) error {
 }
 
 func TestTruncatesAndDeletionsFreeSpaceWhileAnotherProgramTakesAll(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, kind := range []string{"tmpfs", "ext4", "xfs"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // overwriteLoad overwrites fragments twice a second. Deletions are delayed as on a server.
@@ -58,6 +60,7 @@ func (load overwriteLoad) measureCost(t *testing.T, s *Store) (sizeRatio, amplif
 
 // Uniform overwrites are the worst case for compaction.
 func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for overwritesPerTick, maxAmplification := range map[int]float64{3: 4, 12: 4, 18: 4, 33: 5} {
 		t.Run(fmt.Sprint(overwritesPerTick), func(t *testing.T) {
 			t.Parallel()
@@ -73,6 +76,7 @@ func TestDiskUseStaysBoundedUnderSteadyOverwrites(t *testing.T) {
 }
 
 func TestWriteAmplificationStaysBoundedUnderZipfOverwrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		load, random := overwriteLoad{fragmentCount: 4000, blockCount: 2, overwritesPerTick: 6, tickCount: 4000}, rand.New(rand.NewPCG(1, 0))

@@ -8,11 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
 // The puts fill a segment in 25 s, as 10 MB/s do with segments of 256 MiB. A truncation of a recent block seals the
 // active segment early, which truncates its file. MemFS cannot truncate, so the test uses a real directory.
 func TestModerateLoadRecyclesSegmentsAndErasesTruncatedBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const (
 		warmupSeconds  = 100
 		totalSeconds   = 300
