@@ -1,7 +1,7 @@
 package mount
 
 // The kernel resolves ".." from its dentry. So when a reply shows that another client has moved a directory, the mount
-// walks the new path, which moves the dentry (journal/bugs/mnt9-parent-of-moved-directory.md).
+// walks the new path, which moves the dentry.
 
 import (
 	"context"
