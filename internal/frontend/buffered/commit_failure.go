@@ -26,6 +26,8 @@ type commitFailure struct {
 	followsIncomplete bool
 	// isReported is set once any Sync has returned cause, and isReportedToWriter once a change or Sync of its File has.
 	isReported, isReportedToWriter atomic.Bool
+	// isReportedByChange is set once a change through its File has.
+	isReportedByChange atomic.Bool
 }
 
 // recordFailure discards the buffered writes of f, and makes its later changes and Syncs fail with cause.
@@ -38,6 +40,7 @@ func (f *File) recordFailure(cause error) {
 	}
 	failure := &commitFailure{cause: cause, followsIncomplete: v.incompleteFiles.Contains(f.id)}
 	v.incompleteFiles.Add(f.id, failure)
+	v.recordSources(f, failure)
 	for _, other := range v.openFiles[f.id] {
 		other.unreportedFailure.Store(failure)
 	}
@@ -69,6 +72,14 @@ func (f *File) recordReport(err error) error {
 		f.volume.incompleteFiles.Remove(f.id)
 	}
 	return err
+}
+
+// recordChangeReport is recordReport for the result of a change.
+func (f *File) recordChangeReport(err error) error {
+	if failure := f.getFailure(); failure != nil && errors.Is(err, failure.cause) {
+		failure.isReportedByChange.Store(true)
+	}
+	return f.recordReport(err)
 }
 
 // ReportEarlierFailure returns the error of another File's commit. As with fsync(2) on Linux, each File that was open at

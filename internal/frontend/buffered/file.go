@@ -27,6 +27,9 @@ type File struct {
 	unreportedFailure atomic.Pointer[commitFailure]
 	// RecordFlushError sets this.
 	hasReturnedFlushError atomic.Bool
+	// openNumber is Volume.openCount after the open.
+	openNumber uint64
+	isRead     atomic.Bool
 }
 
 // OpenFile sends no request. The caller closes the File.
@@ -40,7 +43,8 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.openFiles[id] = append(v.openFiles[id], f)
+	v.openCount++
+	f.openNumber, v.openFiles[id] = v.openCount, append(v.openFiles[id], f)
 	if failure, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete && !failure.isReported.Load() {
 		f.unreportedFailure.Store(failure)
 	}
@@ -50,6 +54,9 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 func (v *Volume) removeFile(f *File) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if hasBeenRead(f) {
+		v.closedReaders.Add(f.id, v.openCount)
+	}
 	if v.openFiles[f.id] = slices.DeleteFunc(v.openFiles[f.id], func(other *File) bool { return other == f }); len(v.openFiles[f.id]) == 0 {
 		delete(v.openFiles, f.id)
 	}
@@ -86,6 +93,7 @@ func (f *File) ReadWithInfo(ctx context.Context, destination []byte, offset int6
 }
 
 func (f *File) readCommitted(ctx context.Context, destination []byte, offset int64) (int, content.Info, error) {
+	f.isRead.Store(true)
 	if err := f.volume.WaitForCommit(ctx, f.id); err != nil {
 		return 0, content.Info{}, err
 	}
@@ -103,10 +111,10 @@ func (f *File) Apply(ctx context.Context, origin Origin, change content.Change) 
 func (f *File) commitChange(ctx context.Context, origin Origin, change content.Change) error {
 	if f.buffer != nil {
 		if err := f.Sync(ctx); err != nil {
-			return err
+			return f.recordChangeReport(err)
 		}
 	}
-	return f.recordReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetChecks(origin), f.id, change)))
+	return f.recordChangeReport(f.recordLostHistory(f.volume.commitChange(ctx, f.GetChecks(origin), f.id, change)))
 }
 
 // Sync commits the file's buffered writes, and fails unless every change that was made through f is durable.

@@ -3,6 +3,8 @@ package buffered
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -11,11 +13,11 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -111,26 +113,54 @@ func TestHoleWithoutQuotaIsBuffered(t *testing.T) {
 	})
 }
 
-func TestWriteFailsIfAnotherClientHasUsedTheQuota(t *testing.T) {
+// Within the margin, the write fails. Beyond it, its commit does, and the source survives a truncate and a removal.
+func TestCopyKeepsSourceIfAnotherClientHasUsedTheQuota(t *testing.T) {
 	for name, quotaBlocks := range map[string]int64{"within margin": marginBlocks, "beyond margin": limitBlocks} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				ctx, data := f.Context(), f.drawBytes(60*format.BlockSize)
 				other := f.createOtherFile()
 				defer other.Close()
+				info, err := f.other.Create(ctx, format.RootID, "source", namespace.NewInode{Data: []byte("record")})
+				require.NoError(f, err)
+				source := f.volume.OpenFile(info.ID, false)
+				_, err = source.ReadAt(ctx, make([]byte, 10), 0)
+				require.NoError(f, errors.Join(err, source.Close()))
 				f.setQuota(uint64(quotaBlocks))
 				f.apply(content.NewAppend([]byte("fetches the free quota")))
-				require.NoError(f, f.other.Truncate(f.Context(), other.id, (quotaBlocks-10)*format.BlockSize))
-				writeErr := f.file.Buffer(f.Context(), Origin{}, content.NewWrite(f.drawBytes(60*format.BlockSize), 0))
-				require.ErrorIs(f, errors.Join(writeErr, f.file.Sync(f.Context())), errcode.NoSpace)
-				check := func(t require.TestingT) { require.ErrorIs(t, writeErr, errcode.NoSpace) }
-				if quotaBlocks > marginBlocks {
-					knownbug.ExpectFailure(f, "fuse6", check)
-				} else {
-					check(f)
+				require.NoError(f, f.other.Truncate(ctx, other.id, (quotaBlocks-10)*format.BlockSize))
+				writeErr := f.file.Buffer(ctx, Origin{}, content.NewWrite(data, 0))
+				if quotaBlocks == marginBlocks {
+					require.ErrorIs(f, writeErr, errcode.NoSpace)
+					return
 				}
+				require.NoError(f, writeErr)
+				require.ErrorIs(f, f.volume.Truncate(ctx, vfs.Checks{}, info.ID, 0), errcode.NoSpace)
+				require.ErrorIs(f, f.file.Sync(ctx), errcode.NoSpace)
+
+				require.NoError(f, f.other.Unlink(ctx, format.RootID, "source"))
+				time.Sleep(time.Minute)
+				records, err := f.other.ListTrash(ctx, 0, math.MaxUint64)
+				require.NoError(f, err)
+				require.NoError(f, f.other.RestoreTrashRecord(ctx, records[0], format.RootID, "source"))
+				byteCount, err := f.other.ReadAt(ctx, info.ID, data, 0)
+				require.NoError(f, err)
+				require.Equal(f, "record", string(data[:byteCount]))
 			})
 		})
 	}
+}
+
+func TestTruncateSucceedsAfterWriteHasReportedLoss(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		source := f.createOtherFile()
+		defer source.Close()
+		_, err := source.ReadAt(f.Context(), make([]byte, 1), 0)
+		require.NoError(f, err)
+		f.bufferFailingAppend()
+		require.ErrorIs(f, f.file.Apply(f.Context(), Origin{}, content.NewAppend([]byte("x"))), errcode.TooLarge)
+		require.NoError(f, source.Apply(f.Context(), Origin{}, content.NewTruncate(0)))
+	})
 }
 
 func TestWriteReportsLostBatch(t *testing.T) {
@@ -176,31 +206,71 @@ func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
 }
 
 func TestCreationsDoNotTakeAcceptedSpace(t *testing.T) {
-	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		f.volume.EnableSpareFiles()
-		f.setQuota(100)
-		data := f.drawBytes(60 * format.BlockSize)
-		f.apply(content.NewWrite(data, 0))
-		for index := range 50 {
-			if _, err := f.volume.Create(f.Context(), namespace.Info{ID: format.RootID}, strconv.Itoa(index), namespace.NewInode{}); err != nil {
-				require.ErrorIs(f, err, errcode.NoSpace)
+	for name, create := range map[string]func(*fixture, int) error{
+		"named": func(f *fixture, index int) error {
+			_, err := f.volume.Create(f.Context(), namespace.Info{ID: format.RootID}, strconv.Itoa(index), namespace.NewInode{})
+			return err
+		},
+		"unlinked": func(f *fixture, _ int) error {
+			_, handle, err := f.volume.CreateUnlinked(f.Context(), namespace.Info{ID: format.RootID}, namespace.NewInode{})
+			if err == nil {
+				handle.Close()
+			}
+			return err
+		},
+	} {
+		for _, quotaBlocks := range []uint64{100, limitBlocks} {
+			for _, fileCount := range []int{37, 50} { // With 37 files, only the spare ones exceed 100 blocks.
+				t.Run(fmt.Sprint(name, "/", quotaBlocks, "/", fileCount), func(t *testing.T) {
+					runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+						f.volume.EnableSpareFiles()
+						f.setQuota(quotaBlocks)
+						data := f.drawBytes(60 * format.BlockSize)
+						f.apply(content.NewWrite(data, 0))
+						if quotaBlocks == limitBlocks {
+							f.requireCommitted(nil)
+						}
+						for index := range fileCount {
+							if err := create(f, index); err != nil {
+								require.ErrorIs(f, err, errcode.NoSpace)
+							}
+						}
+						require.NoError(f, f.file.Sync(f.Context()))
+						f.requireCommitted(data)
+					})
+				})
 			}
 		}
-		require.NoError(f, f.file.Sync(f.Context()))
-		f.requireCommitted(data)
-	})
+	}
 }
 
 func TestTruncateFreesQuotaAtOnce(t *testing.T) {
-	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		other := f.createOtherFile()
-		defer other.Close()
-		require.NoError(f, f.other.Truncate(f.Context(), other.id, limitBlocks*format.BlockSize))
-		f.setQuota(limitBlocks)
-		require.NoError(f, other.Buffer(f.Context(), Origin{}, content.NewTruncate(0)))
-		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
-		require.NoError(f, f.file.Sync(f.Context()))
-	})
+	const size = 60 * format.BlockSize
+	for name, call := range map[string]func(*fixture) error{
+		"write": func(f *fixture) error {
+			return f.file.Buffer(f.Context(), Origin{}, content.NewAppend(f.drawBytes(size)))
+		},
+		"truncate": func(f *fixture) error {
+			defer f.volume.CountExtension(f.Context(), 0, size)()
+			return f.volume.Truncate(f.Context(), vfs.Checks{}, f.id, size)
+		},
+		"creation": func(f *fixture) error {
+			_, err := f.volume.Create(f.Context(), namespace.Info{ID: format.RootID}, "new", namespace.NewInode{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				other := f.createOtherFile()
+				defer other.Close()
+				require.NoError(f, f.other.Truncate(f.Context(), other.id, limitBlocks*format.BlockSize))
+				f.setQuota(limitBlocks)
+				require.NoError(f, other.Buffer(f.Context(), Origin{}, content.NewTruncate(0)))
+				require.NoError(f, call(f))
+				require.NoError(f, f.file.Sync(f.Context()))
+			})
+		})
+	}
 }
 
 // The client delays a file's write by 1 s after a refusal.

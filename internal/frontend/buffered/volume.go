@@ -15,7 +15,7 @@
 // committed in order, in atomic batches, at the latest after maxBatchAge. Every other change is committed before it returns.
 //
 // After a failed commit, the File's other buffered writes are discarded, and its later changes and Syncs fail with the
-// same error. Until one has, the file gets no new name: see PrepareRename.
+// same error. Until one has, the file gets no new name: see PrepareRename. PrepareDiscard protects the files that it may copy.
 package buffered
 
 import (
@@ -57,6 +57,11 @@ type Volume struct {
 	mutex sync.Mutex
 	// openFiles is empty without write-back. Each list is in the order of opening, so only its first File can have buffered writes.
 	openFiles map[format.FileID][]*File
+	openCount uint64
+	// closedReaders has openCount at the last Close of a File that had been read.
+	closedReaders *lru.Cache[format.FileID, uint64]
+	// sourceFailures has the failed commits that PrepareDiscard has not reported for each source.
+	sourceFailures *lru.Cache[format.FileID, []*commitFailure]
 	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
 	// files with the same first byte of their ID.
 	commitCount atomic.Uint64
@@ -73,6 +78,8 @@ func New(volume *vfs.Inodes, isWriteBack bool) *Volume {
 		openFiles:        map[format.FileID][]*File{},
 	}
 	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](maxIncompleteFiles)
+	v.closedReaders, _ = lru.New[format.FileID, uint64](maxSourceFiles)
+	v.sourceFailures, _ = lru.New[format.FileID, []*commitFailure](maxSourceFiles)
 	if isWriteBack {
 		v.spaceLimits = v.newSpaceLimits()
 	}
@@ -125,6 +132,11 @@ func (v *Volume) Truncate(ctx context.Context, required vfs.Checks, id format.Fi
 
 // commitChange commits a change that is in no batch.
 func (v *Volume) commitChange(ctx context.Context, required vfs.Checks, id format.FileID, change content.Change) error {
+	if change.IsTruncate() {
+		if err := v.PrepareDiscard(ctx, id); err != nil {
+			return err
+		}
+	}
 	batch := content.Batch{change}
 	if err := v.Require(required).Commit(ctx, id, batch); err != nil {
 		return err

@@ -76,7 +76,7 @@ func (f *File) Buffer(ctx context.Context, origin Origin, change content.Change)
 	if errors.Is(err, errSpaceLow) {
 		return f.commitChange(ctx, origin, change)
 	}
-	return f.recordReport(err)
+	return f.recordChangeReport(err)
 }
 
 // addToBatch waits for memory, and for room in the batch.

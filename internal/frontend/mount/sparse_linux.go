@@ -32,6 +32,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		}
 		switch mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; {
 		case mode == unix.FALLOC_FL_PUNCH_HOLE || mode == unix.FALLOC_FL_ZERO_RANGE:
+			if err := f.volume.PrepareDiscard(ctx, file.id); err != nil {
+				return err
+			}
 			err = volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
 			f.synchronizeFile(file) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
 		case mode != 0:

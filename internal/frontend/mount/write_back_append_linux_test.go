@@ -35,19 +35,27 @@ func TestReaderFollowsBufferedAppend(t *testing.T) {
 			return localRecord
 		},
 	} {
-		root.runCase(name, func(f *fixture) {
-			defer blockForks()()
-			f.writeFile(f.onB("log"), "")
-			log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
-			f.writeString(log, localRecord)
-			reader := f.openFile(f.onB("log"), os.O_RDONLY)
-			actual := consumeRecord(f, reader)
-			f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), otherRecord)
-			require.NoError(f, log.Close())
-			actual += readToEnd(f, reader)
-			expected := readFile(f.T, f.onA("log"))
-			require.Contains(f, []string{otherRecord + localRecord, localRecord + otherRecord}, expected)
-			require.Equal(f, expected, actual)
-		})
+		for order, isReaderFirst := range map[string]bool{"OpenedBeforeWrite": true, "OpenedAfterWrite": false} {
+			root.runCase(name+order, func(f *fixture) {
+				defer blockForks()()
+				f.writeFile(f.onB("log"), "")
+				var reader *os.File
+				if isReaderFirst {
+					reader = f.openFile(f.onB("log"), os.O_RDONLY)
+				}
+				log := f.openFile(f.onB("log"), os.O_WRONLY|os.O_APPEND)
+				f.writeString(log, localRecord)
+				if !isReaderFirst {
+					reader = f.openFile(f.onB("log"), os.O_RDONLY)
+				}
+				actual := consumeRecord(f, reader)
+				f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), otherRecord)
+				require.NoError(f, log.Close())
+				actual += readToEnd(f, reader)
+				expected := readFile(f.T, f.onA("log"))
+				require.Contains(f, []string{otherRecord + localRecord, localRecord + otherRecord}, expected)
+				require.Equal(f, expected, actual)
+			})
+		}
 	}
 }

@@ -42,6 +42,8 @@ func TestFailedCommitOfBufferedWrites(t *testing.T) {
 		"RewriteCompletesFile":       testRewriteCompletesFile,
 		"PutReportsLostWrites":       testPutReportsLostWrites,
 		"SyncReportsEachLossOnce":    testSyncReportsEachLossOnce,
+		"TruncateAfterLostCopy":      testTruncateAfterLostCopy,
+		"DiscardAfterLostCopy":       testDiscardAfterLostCopy,
 	})
 }
 
@@ -119,6 +121,39 @@ func testSyncOfNewDescriptorReportsLostWrites(f *fixture) {
 		require.ErrorIs(f, second.Sync(), unix.EFBIG)
 		require.NoError(f, f.openFile(f.onA(name), os.O_WRONLY).Sync())
 		require.ErrorIs(f, os.Rename(f.onA(name), f.onA("published")), unix.EFBIG)
+	}
+}
+
+// These are the calls of logrotate's copytruncate, which ignores the result of fsync.
+func testTruncateAfterLostCopy(f *fixture) {
+	f.writeFile(f.onB("log"), "record")
+	log := f.openFile(f.onA("log"), os.O_RDWR)
+	_, err := log.Read(make([]byte, 10))
+	require.NoError(f, err)
+	require.ErrorIs(f, f.openWithFailingWrite("log.1").Sync(), unix.EFBIG)
+	require.NoError(f, f.openFile(f.onA("unread"), os.O_RDWR|os.O_CREATE).Truncate(0))
+	require.ErrorIs(f, log.Truncate(0), unix.EFBIG)
+	require.NoError(f, log.Sync())
+	f.requireContents("log", "record")
+	require.NoError(f, log.Truncate(0))
+}
+
+// The source is closed, and the commit of the copy has not started.
+func testDiscardAfterLostCopy(f *fixture) {
+	for name, discard := range map[string]func(path string) error{
+		"truncate": func(path string) error { return os.Truncate(path, 0) },
+		"O_TRUNC":  func(path string) error { return os.WriteFile(path, nil, 0o644) },
+		"hole": func(path string) error {
+			return unix.Fallocate(int(f.openFile(path, os.O_WRONLY).Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 6)
+		},
+	} {
+		f.writeFile(f.onB(name), "record")
+		destination := f.openWithFailingWrite(name + ".1")
+		require.Equal(f, "record", readFile(f.T, f.onA(name)))
+		require.ErrorIs(f, discard(f.onA(name)), unix.EFBIG, name)
+		f.requireContents(name, "record")
+		require.ErrorIs(f, destination.Close(), unix.EFBIG)
+		require.NoError(f, discard(f.onA(name)), name)
 	}
 }
 
