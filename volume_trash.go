@@ -20,8 +20,10 @@ type TrashEntry struct {
 	WasReplaced bool
 	Mode        fs.FileMode
 	Size        int64
-	// AreContentsLost is set for a file that a recovery or damage has left without contents.
+	// AreContentsLost is set for a file whose blocks a recovery has lost, or whose metadata is damaged.
 	AreContentsLost bool
+	// AreContentsUnchecked is set for a file from before a recovery if servers were unavailable to check its blocks.
+	AreContentsUnchecked bool
 }
 
 // TrashPolicy bounds a volume's trash. The oldest entries are erased first.
@@ -47,6 +49,10 @@ type TrashRestoration struct {
 	RestoredCount int
 	// SkippedCount is the number of removed names below Path that stay in the trash.
 	SkippedCount int
+	// SkippedJournalIDs are those of them that may be rollback journals, ascending.
+	SkippedJournalIDs []uint64
+	// FirstRemovalTime is that of the oldest entry that came back below Path, or zero if none did.
+	FirstRemovalTime time.Time
 }
 
 // ListTrash returns the entries of the trash, newest first. A removed tree has one for each of its files and directories.

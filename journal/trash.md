@@ -23,7 +23,22 @@ The options were compared by reasoning; only the chosen ones were built.
 - `--below` restored nothing once the directory had been created again. It now maps removed directories to existing ones by path.
 - The rule for trees was expected to exclude journals. It does not if `rm -r` follows SQLite's commit within a minute, and the journal then rolls the commit back. The shard sees the same sequence of unlinks in both cases. A second rule now uses the times (`client/vfs/trash_journal.go`). Without its comparison of the two intervals, "create b, write a, `rm -r`" would skip b; a match on the name would cover only SQLite.
 - A restored directory has its old ID. A mount that removed it while a process had it as its working directory listed it as empty, which the mount must solve.
-- Trashed blocks that a snapshot retains count as free in `df`, and their eviction frees nothing. This is open.
+- Trashed blocks that a snapshot retains at first counted as free: `df` showed 165 MiB, of which 80 could be written, and their eviction delayed that of other volumes until a put failed.
+  A periodic recount would read the whole trash after each snapshot. Sums by the newest snapshot that lacks the inode need no scan of records, and were chosen. They count a file that
+  has changed since a snapshot as wholly retained, and miss the blocks of an upload that a snapshot interrupted. Not retaining files that were trashed before a snapshot would free more, and is not built.
+
+## Verdicts
+
+| Problem | Kind | Evidence | Test |
+| --- | --- | --- | --- |
+| `df` and eviction beside snapshots | 1 | Only reclaimable blocks count, and only their entries are evicted for space. | `TestTrashInSnapshotIsNeitherFreeNorEvicted` |
+| Missing blocks after `force-rejoin` | 1 | Metadata cannot show them, so the listing probes the entries from before the recovery. | `TestTrashListMarksBlocksThatRecoveryLost` |
+| `trash purge $UNSET` in a script | 1 | It needs `--yes`. | `trash.txtar` |
+| A restored or skipped journal | 3 | See below. The restore names what it skips, and the oldest removal that it undoes. | `TestTrashRestoreSkipsRollbackJournal` |
+
+The proof has two histories, which both create the journal, write the database, and unlink the journal, the database and the directory. In one, the first unlink is the commit, and the journal must
+stay out. In the other, the transaction was abandoned, that unlink belongs to the removal of the tree, and the journal must return. One process can issue both at the same times, so no server or
+mount can tell them apart. Restoring every removal since a given time needs no guess, but leaves the same question to whoever picks the time. Without the rule of times, 6 of 6 restored databases lost their last commit, so it stays.
 
 ## Measurements
 

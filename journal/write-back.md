@@ -13,7 +13,7 @@ that state's times or offsets. Or it buffered a truncate, which other clients an
 | Keep the overlay, and remember the reported times | [Tried earlier](bugs/check1-commit-moves-times.md): it can hide another client's change from tools that compare times. |
 | Commit appends at once too (reasoned) | Unnecessary: an offset that nobody has seen may move. Loggers would lose the gain. |
 | Buffer nothing on a volume with a quota (reasoned) | It closes most of fuse6, but such volumes lose the gain. |
-| Reserve space on the servers (reasoned) | The only complete fix of fuse6. It needs a new record that expires with its client. |
+| Reserve space on the servers (reasoned) | The only way to fail every `write` that does not fit. It needs a new record that expires with its client. |
 | **Commit before any call observes the file or changes it in another way** | Chosen. |
 
 Three conditions keep that rule small:
@@ -22,13 +22,15 @@ Three conditions keep that rule small:
 - A file with cached pages is not buffered, so page faults do not keep waiting for commits.
 - A margin of 1 GiB stays free. So creations, spare files and rewrites need no accounting.
 
-It costs the atomic rewrite in place, and the gain of a program that reads or stats between its writes. The guard that failed logrotate's
-`ftruncate` for another file's lost commit is gone too: it guessed the caller's intent, and within the margin `write` itself fails.
+It costs the atomic rewrite in place, and the gain of a program that reads or stats between its writes. We also deleted the guard that failed logrotate's
+`ftruncate` for another file's lost commit, since within the margin `write` itself fails. That was wrong: a lowered quota then emptied both the log and its copy.
+The guard is back without its test of process IDs, and now covers closed sources, `O_TRUNC`, hole punches and commits that have not started.
+Refusing every truncate after a loss would keep programs from freeing space, and one refusal per mount could go to an unrelated file.
 Without tests, `buffered` went from 1,551 lines to 1,087, and `mount` from 9,894 to 9,652.
 
 ## Rows
 
-Kind 1 is fixed or refused, and kind 3 is beyond any fix.
+Kind 1 is fixed or refused, kind 2 is the same on ext4, and kind 3 is beyond any fix.
 
 | ID | Kind | Evidence | Test |
 | --- | --- | --- | --- |
@@ -39,7 +41,7 @@ Kind 1 is fixed or refused, and kind 3 is beyond any fix.
 | file2 | 1 | Its callers are now refused. The promise of an atomic rewrite is withdrawn for all others. | `testTruncateIsCommittedAtOnce` |
 | edge2 | 1 | While an incomplete file has any name, no directory is renamed. | `testRenameOfAnotherClientsLink`, `TestDirectoryRenameFailsWhileIncompleteFileHasName` |
 | wb1 | 3 | On Linux 7.3, `syncfs` returned 0 and `--debug` showed no request. | `testSyncOfPathCommitsBufferedWrites` |
-| fuse6 | Open | Fixed within the margin. Beyond it, a hole or a lowered quota can still take the space at once. | `TestWriteFailsIfAnotherClientHasUsedTheQuota` |
+| fuse6 | 1, 2 | Within the margin, `write` fails. Beyond it, a truncate of the source is refused, and a removal can be restored. What remains needs a program that ignores `fsync` and `close`, and a source that is overwritten, elsewhere, or closed before the copy is opened. ext4 on a sparse loop device whose backing store filled after a 4 MiB `write` did the same: 3,786 MiB free, `ENOSPC` from `fsync` alone, and a copy without data. Its own quota, unlike ours, is charged at `write`. | `TestCopyKeepsSourceIfAnotherClientHasUsedTheQuota`, `testTruncateAfterLostCopy`, `testDiscardAfterLostCopy` |
 | doc3 | Open | An exiting process gets no signals. Not waiting would let `command > file` succeed before its commit. | Unchanged |
 
 ## Measurements

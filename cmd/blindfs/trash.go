@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path"
 	"strconv"
 	"time"
@@ -55,14 +54,15 @@ func parseTrashIDs(arguments []string) (ids []uint64, err error) {
 
 // trashEntryReport has a string as its ID, because one from after a recovery can exceed 53 bits.
 type trashEntryReport struct {
-	ID              uint64    `json:"id,string"`
-	Path            string    `json:"path"`
-	RawPath         []byte    `json:"path_base64,omitempty"`
-	Time            time.Time `json:"time"`
-	Reason          string    `json:"reason"`
-	IsDirectory     bool      `json:"is_directory"`
-	Size            int64     `json:"size"`
-	AreContentsLost bool      `json:"contents_lost,omitempty"`
+	ID                   uint64    `json:"id,string"`
+	Path                 string    `json:"path"`
+	RawPath              []byte    `json:"path_base64,omitempty"`
+	Time                 time.Time `json:"time"`
+	Reason               string    `json:"reason"`
+	IsDirectory          bool      `json:"is_directory"`
+	Size                 int64     `json:"size"`
+	AreContentsLost      bool      `json:"contents_lost,omitempty"`
+	AreContentsUnchecked bool      `json:"contents_unchecked,omitempty"`
 }
 
 func newTrashListCommand(app *application) *cobra.Command {
@@ -79,7 +79,9 @@ func newTrashListCommand(app *application) *cobra.Command {
 		}
 		reports := make([]trashEntryReport, len(entries))
 		for index, entry := range entries {
-			reports[index] = trashEntryReport{entry.ID, entry.Path, getRawName(entry.Path), entry.Time.UTC(), "removed", entry.Mode.IsDir(), entry.Size, entry.AreContentsLost}
+			reports[index] = trashEntryReport{
+				entry.ID, entry.Path, getRawName(entry.Path), entry.Time.UTC(), "removed", entry.Mode.IsDir(), entry.Size, entry.AreContentsLost, entry.AreContentsUnchecked,
+			}
 			if entry.WasReplaced {
 				reports[index].Reason = "replaced"
 			}
@@ -91,10 +93,13 @@ func newTrashListCommand(app *application) *cobra.Command {
 		fmt.Fprintln(table, "ID\tTIME\tREASON\tSIZE\tPATH")
 		for _, report := range reports {
 			size := formatBytes(report.Size)
-			if report.IsDirectory {
+			switch {
+			case report.IsDirectory:
 				size, report.Path = "-", report.Path+"/"
-			} else if report.AreContentsLost {
+			case report.AreContentsLost:
 				size = "lost"
+			case report.AreContentsUnchecked:
+				size += " (unchecked)"
 			}
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", report.ID, report.Time.Format(time.RFC3339), report.Reason, size, escapeText(report.Path))
 		}
@@ -129,7 +134,7 @@ It undoes 'rm -r dir/*', and completes a restore that was interrupted.`,
 			return errcode.New(errcode.InvalidArgument, "path is %q, expected /dir/file in the same volume", destination+directory)
 		case len(ids) == 0:
 			result, err := volume.RestoreTrashBelow(command.Context(), directory, since)
-			return reportRestoration(command, result, err, "their names are in use, or they may be rollback journals")
+			return reportRestoration(command, result, err, "their names are in use, or their directories were skipped")
 		}
 		for _, id := range ids {
 			result, restoreErr := volume.RestoreTrash(command.Context(), id, destination)
@@ -149,10 +154,17 @@ func reportRestoration(command *cobra.Command, result vfs.TrashRestoration, err 
 	} else if err != nil {
 		return err
 	}
-	if result.SkippedCount > 0 {
-		newWarningPrinter(command)(fmt.Errorf("%d entries below %q stay in the trash, because %s", result.SkippedCount, result.Path, skipReason))
+	if count := result.SkippedCount - len(result.SkippedJournalIDs); count > 0 {
+		newWarningPrinter(command)(fmt.Errorf("%d entries below %q stay in the trash, because %s", count, result.Path, skipReason))
+	}
+	for _, id := range result.SkippedJournalIDs {
+		newWarningPrinter(command)(fmt.Errorf("entry %d stays in the trash, because it may be the rollback journal of a committed transaction; otherwise restore it by its ID", id))
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "%s: %d restored\n", escapeText(result.Path), result.RestoredCount)
+	if err == nil && !result.FirstRemovalTime.IsZero() {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "This undoes removals from %s on, including any that a program made on purpose, such as that of a journal.\n",
+			result.FirstRemovalTime.UTC().Format(time.RFC3339Nano))
+	}
 	return err
 }
 
@@ -160,7 +172,7 @@ func newTrashPurgeCommand(app *application) *cobra.Command {
 	command := app.addTrashRun(&cobra.Command{
 		Use:     "purge [ID...] [--volume V] [--yes]",
 		Short:   "Erase entries, or the whole trash; for the volume's administrators",
-		Long:    "Purge erases a directory with everything that was removed from it. Without an ID, it erases the whole\ntrash, and asks first if standard input is a terminal.",
+		Long:    "Purge erases a directory with everything that was removed from it. Without an ID, it erases the whole\ntrash, which needs --yes or a confirmation on a terminal.",
 		Example: "  blindfs trash purge 42 43 --volume legal",
 		Args:    cobra.ArbitraryArgs,
 	}, func(command *cobra.Command, volume trashVolume, arguments []string) error {
@@ -171,10 +183,8 @@ func newTrashPurgeCommand(app *application) *cobra.Command {
 		if len(ids) > 0 {
 			return volume.PurgeTrash(command.Context(), ids...)
 		}
-		if isTerminal(os.Stdin) {
-			if err := confirmDestruction(command, fmt.Sprintf("erasing the trash of volume %q", volume.name), volume.name); err != nil {
-				return err
-			}
+		if err := confirmDestruction(command, fmt.Sprintf("erasing the trash of volume %q", volume.name), volume.name); err != nil {
+			return err
 		}
 		return volume.EmptyTrash(command.Context())
 	})

@@ -23,7 +23,7 @@
 | Reserve space | It needs a new record, which must expire with its client. |
 
 **Limit.** If the estimate misses, a program that ignores both `fsync` and `close` can still remove its source by name.
-`TestWriteFailsIfAnotherClientHasUsedTheQuota` is expected to fail. No estimate can fix that: another client can use the space between a `write` and its commit, at any distance from the limit.
+The trash [now keeps it](../write-back.md). No estimate can fix that: another client can use the space between a `write` and its commit, at any distance from the limit.
 Only a reservation or a commit per `write` excludes it, and the latter is the default mount.
 
 **Cost.** While it writes, a mount with `--write-back` waits for one request per second for the quota, and one per 30 s for the capacity, which involves every server. Both are

@@ -27,6 +27,8 @@ type TrashRecord struct {
 	ChangeIndex uint64
 	// AdditionIndex is the change index at which a directory last gained an entry.
 	AdditionIndex uint64
+	// PrecedesRecovery is set if a recovery may have lost a purge or a restore of the record.
+	PrecedesRecovery bool
 }
 
 // callTrashMethod calls the volume's shard, or fails with UnsupportedVersion if a metadata server may not know the trash.
@@ -76,6 +78,7 @@ func (t *Tree) ListTrash(ctx context.Context, firstID, lastID uint64) (records [
 			if err != nil {
 				return err
 			}
+			record.PrecedesRecovery = sealed.Id < page.RecoveryBase
 			records = append(records, record)
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -26,8 +27,10 @@ type TrashEntry struct {
 	WasReplaced bool
 	Mode        fs.FileMode
 	Size        int64
-	// AreContentsLost is set for a file that a recovery or damage has left without contents.
+	// AreContentsLost is set for a file whose blocks a recovery has lost, or whose metadata is damaged.
 	AreContentsLost bool
+	// AreContentsUnchecked is set for a file from before a recovery if servers were unavailable to check its blocks.
+	AreContentsUnchecked bool
 }
 
 // TrashPolicy bounds a volume's trash. The oldest entries are erased first.
@@ -57,15 +60,28 @@ func (v *Volume) ListTrash(ctx context.Context) (_ []TrashEntry, err error) {
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]TrashEntry, len(records))
+	entries, uncheckedIndices := make([]TrashEntry, len(records)), []int(nil)
 	for index, record := range records {
 		entry := TrashEntry{ID: record.ID, Path: paths[index], Time: record.Time, WasReplaced: record.WasReplaced, Mode: record.Info.Mode}
 		if entry.AreContentsLost = record.Info.CheckContents() != nil; !entry.AreContentsLost {
 			entry.Size = record.Info.Size
 		}
-		entries[len(entries)-1-index] = entry
+		if entry.AreContentsUnchecked = record.PrecedesRecovery && entry.Mode.IsRegular() && !entry.AreContentsLost; entry.AreContentsUnchecked {
+			uncheckedIndices = append(uncheckedIndices, index)
+		}
+		entries[index] = entry
 	}
-	return entries, nil
+	// A failure leaves the remaining entries unchecked, so that an outage of storage servers does not prevent the listing.
+	_ = session.RunWithConcurrency(ctx, trashConcurrency, uncheckedIndices, func(ctx context.Context, index int) error {
+		err := v.tree.ProbeExtents(ctx, records[index].Info.ID)
+		if entry := &entries[index]; errcode.IsDamage(err) || errors.Is(err, errcode.FileDeleted) {
+			entry.AreContentsLost, entry.Size, err = true, 0, nil
+		}
+		entries[index].AreContentsUnchecked = err != nil
+		return err
+	})
+	slices.Reverse(entries)
+	return entries, ctx.Err()
 }
 
 // wrapTrashError keeps the message of a NotFound or Exists, which names an ID or path that the caller may not know.

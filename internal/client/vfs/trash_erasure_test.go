@@ -195,6 +195,54 @@ func TestTrashIsEvictedBeforeWritesFail(t *testing.T) {
 	})
 }
 
+func TestTrashInSnapshotIsNeitherFreeNorEvicted(t *testing.T) {
+	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
+	runTrashTest(t, options, func(t *testing.T, f trashFixture) {
+		const fileSize = 4 << 20
+		ctx, data := t.Context(), generateData(fileSize)
+		requireFreeFiles := func(expected int) {
+			t.Helper()
+			time.Sleep(trashDelay)
+			capacity, err := f.tree.GetCapacity(ctx)
+			require.NoError(t, err)
+			require.InDelta(t, expected*fileSize, capacity.AvailableBlocks*format.BlockSize, fileSize*3/4)
+		}
+		createSnapshot := func(name string) {
+			_, err := f.tree.CreateSnapshot(ctx, name)
+			require.NoError(t, err)
+		}
+		time.Sleep(trashDelay) // The storage servers report their capacity.
+		empty, err := f.tree.GetCapacity(ctx)
+		require.NoError(t, err)
+		fileCount := int((empty.AvailableBlocks*format.BlockSize + fileSize/2) / fileSize)
+		for index := range 4 {
+			f.putFile(fmt.Sprint("/retained/", index), data)
+		}
+		createSnapshot("first")
+		f.putFile("/reclaimable/0", data)
+		f.putFile("/reclaimable/1", data)
+		f.removePaths("/retained", "/reclaimable")
+		requireFreeFiles(fileCount - 4)
+		createSnapshot("second")
+		requireFreeFiles(fileCount - 6)
+		require.NoError(t, f.tree.DeleteSnapshot(ctx, "second"))
+		requireFreeFiles(fileCount - 4)
+
+		for index := 0; err == nil; index++ {
+			_, err = f.Put(ctx, fmt.Sprint("/live", index), strings.NewReader(data), vfs.PutOptions{})
+		}
+		require.ErrorIs(t, err, errcode.NoSpace)
+		require.NotContains(t, f.listPaths(), "/reclaimable/0")
+		require.NotContains(t, f.listPaths(), "/reclaimable/1")
+		require.Subset(t, f.listPaths(), []string{"/retained", "/retained/0", "/retained/1", "/retained/2", "/retained/3"})
+
+		require.NoError(t, f.tree.DeleteSnapshot(ctx, "first"))
+		time.Sleep(trashDelay)
+		f.putFile("/last", data)
+		require.Less(t, f.getStatus().StoredBytes, uint64(4*fileSize))
+	})
+}
+
 func TestWriterCannotDestroyTrash(t *testing.T) {
 	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
 		member, _ := f.cluster.AddMember(f.client, simcluster.VolumeName, "writer", wire.Role_WRITER)

@@ -6,6 +6,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ func skipJournals(records []*namespace.TrashRecord, existing map[format.FileID][
 		}
 	}
 	result.SkippedCount += len(isJournal)
+	result.SkippedJournalIDs = slices.Sorted(maps.Keys(isJournal))
 	return slices.DeleteFunc(records, func(record *namespace.TrashRecord) bool { return isJournal[record.ID] })
 }
 

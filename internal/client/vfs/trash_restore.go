@@ -29,6 +29,10 @@ type TrashRestoration struct {
 	RestoredCount int
 	// SkippedCount is the number of removed names below Path that stay in the trash.
 	SkippedCount int
+	// SkippedJournalIDs are those of them that may be rollback journals, ascending.
+	SkippedJournalIDs []uint64
+	// FirstRemovalTime is that of the oldest entry that came back below Path, or zero if none did.
+	FirstRemovalTime time.Time
 }
 
 // RestoreTrash moves an entry from the trash to destination or, if that is empty, to its Path, whose missing
@@ -237,6 +241,9 @@ func (v *Volume) restoreInPlace(ctx context.Context, records []*namespace.TrashR
 			mutex.Lock()
 			defer mutex.Unlock()
 			result.RestoredCount, result.SkippedCount = result.RestoredCount+1, result.SkippedCount-1
+			if result.FirstRemovalTime.IsZero() || record.Time.Before(result.FirstRemovalTime) {
+				result.FirstRemovalTime = record.Time
+			}
 			nextLevel = append(nextLevel, children[record.Info.ID]...)
 			return nil
 		})

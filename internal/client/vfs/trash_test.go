@@ -86,6 +86,11 @@ func (f trashFixture) restorePath(entryPath, destination string) vfs.TrashRestor
 	f.t.Helper()
 	result, err := f.RestoreTrash(f.t.Context(), f.findID(entryPath), destination)
 	require.NoError(f.t, err)
+	return clearRemovalTime(result)
+}
+
+func clearRemovalTime(result vfs.TrashRestoration) vfs.TrashRestoration {
+	result.FirstRemovalTime = time.Time{}
 	return result
 }
 
@@ -144,9 +149,10 @@ func TestTrashRestoresTree(t *testing.T) {
 		time.Sleep(90 * time.Second)
 		f.removePaths("/tree")
 		require.Equal(t, vfs.TrashRestoration{Path: "/moved", RestoredCount: 3, SkippedCount: 5}, f.restorePath("/tree", "/moved"))
-		result, err := f.RestoreTrashBelow(ctx, "/moved", time.Now().Add(-93*time.Second))
+		since, firstRemovalTime := time.Now().Add(-93*time.Second), f.listEntries()[3].Time
+		result, err := f.RestoreTrashBelow(ctx, "/moved", since)
 		require.NoError(t, err)
-		require.Equal(t, vfs.TrashRestoration{Path: "/moved", RestoredCount: 4}, result)
+		require.Equal(t, vfs.TrashRestoration{Path: "/moved", RestoredCount: 4, FirstRemovalTime: firstRemovalTime}, result)
 		requireContents(t, f.Volume, "/moved/deep/er/file", "dat")
 		require.Equal(t, []string{"/moved/index.lock", "/moved/deep/er/file"}, f.listPaths())
 	})
@@ -199,10 +205,11 @@ func TestTrashRestoreSkipsRollbackJournal(t *testing.T) {
 		f.removePaths("/d/journal")
 		time.Sleep(100 * time.Millisecond)
 		f.removePaths("/d")
-		require.Equal(t, vfs.TrashRestoration{Path: "/d", RestoredCount: 2, SkippedCount: 1}, f.restorePath("/d", ""))
+		journalIDs := []uint64{f.findID("/d/journal")}
+		require.Equal(t, vfs.TrashRestoration{Path: "/d", RestoredCount: 2, SkippedCount: 1, SkippedJournalIDs: journalIDs}, f.restorePath("/d", ""))
 		result, err := f.RestoreTrashBelow(t.Context(), "/d", time.Time{})
 		require.NoError(t, err)
-		require.Equal(t, vfs.TrashRestoration{Path: "/d", SkippedCount: 1}, result)
+		require.Equal(t, vfs.TrashRestoration{Path: "/d", SkippedCount: 1, SkippedJournalIDs: journalIDs}, result)
 		require.Equal(t, []string{"/d/journal"}, f.listPaths())
 
 		beginTransaction()

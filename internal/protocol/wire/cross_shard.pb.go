@@ -156,7 +156,7 @@ type ShardQueryResponse struct {
 	Histories []*ContentsHistory `protobuf:"bytes,71,rep,name=histories,proto3" json:"histories,omitempty"`
 	// The mark that each of inode_keys requires of its contents, without file_key. Absent below feature level 3.
 	TrashMarks []*TrashMark `protobuf:"bytes,80,rep,name=trash_marks,json=trashMarks,proto3" json:"trash_marks,omitempty"`
-	// The sum of TrashSummary.block_count over the volumes whose trees the shard has.
+	// The sum of TrashSummary.reclaimable_block_count over the volumes whose trees the shard has.
 	TrashBlocks   uint64 `protobuf:"varint,81,opt,name=trash_blocks,json=trashBlocks,proto3" json:"trash_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

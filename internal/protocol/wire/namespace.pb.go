@@ -155,6 +155,8 @@ type Inode struct {
 	TrashVersion uint64 `protobuf:"varint,82,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
 	// The inode's part of TrashSummary.block_count.
 	TrashBlockCount uint64 `protobuf:"varint,83,opt,name=trash_block_count,json=trashBlockCount,proto3" json:"trash_block_count,omitempty"`
+	// With trash_block_count: the newest snapshot that lacked the inode, or 0. Only a later one retains its blocks.
+	TrashSnapshot uint64 `protobuf:"varint,85,opt,name=trash_snapshot,json=trashSnapshot,proto3" json:"trash_snapshot,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -299,6 +301,13 @@ func (x *Inode) GetTrashVersion() uint64 {
 func (x *Inode) GetTrashBlockCount() uint64 {
 	if x != nil {
 		return x.TrashBlockCount
+	}
+	return 0
+}
+
+func (x *Inode) GetTrashSnapshot() uint64 {
+	if x != nil {
+		return x.TrashSnapshot
 	}
 	return 0
 }
@@ -2264,8 +2273,10 @@ type TrashSummary struct {
 	// Lower bounds of the oldest record's ID and service time.
 	FirstId            uint64 `protobuf:"varint,5,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	FirstServiceTimeNs int64  `protobuf:"varint,6,opt,name=first_service_time_ns,json=firstServiceTimeNs,proto3" json:"first_service_time_ns,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The part of block_count whose inodes no snapshot has.
+	ReclaimableBlockCount uint64 `protobuf:"varint,7,opt,name=reclaimable_block_count,json=reclaimableBlockCount,proto3" json:"reclaimable_block_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TrashSummary) Reset() {
@@ -2336,6 +2347,13 @@ func (x *TrashSummary) GetFirstId() uint64 {
 func (x *TrashSummary) GetFirstServiceTimeNs() int64 {
 	if x != nil {
 		return x.FirstServiceTimeNs
+	}
+	return 0
+}
+
+func (x *TrashSummary) GetReclaimableBlockCount() uint64 {
+	if x != nil {
+		return x.ReclaimableBlockCount
 	}
 	return 0
 }
@@ -3083,7 +3101,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xbe\a\n" +
+	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xe5\a\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3105,7 +3123,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\vtrash_state\x18Q \x01(\x0e2\x19.blindfs.Inode.TrashStateR\n" +
 	"trashState\x12#\n" +
 	"\rtrash_version\x18R \x01(\x04R\ftrashVersion\x12*\n" +
-	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12\x16\n" +
+	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12%\n" +
+	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -3330,7 +3349,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12(\n" +
 	"\x10max_record_count\x18\x03 \x01(\x04R\x0emaxRecordCount\x12&\n" +
-	"\x0fmax_block_count\x18\x04 \x01(\x04R\rmaxBlockCount\"\xe7\x01\n" +
+	"\x0fmax_block_count\x18\x04 \x01(\x04R\rmaxBlockCount\"\x9f\x02\n" +
 	"\fTrashSummary\x12,\n" +
 	"\x06policy\x18\x01 \x01(\v2\x14.blindfs.TrashPolicyR\x06policy\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12\x1f\n" +
@@ -3338,7 +3357,8 @@ const file_namespace_proto_rawDesc = "" +
 	"blockCount\x12\x17\n" +
 	"\alast_id\x18\x04 \x01(\x04R\x06lastId\x12\x19\n" +
 	"\bfirst_id\x18\x05 \x01(\x04R\afirstId\x121\n" +
-	"\x15first_service_time_ns\x18\x06 \x01(\x03R\x12firstServiceTimeNs\"\x80\x01\n" +
+	"\x15first_service_time_ns\x18\x06 \x01(\x03R\x12firstServiceTimeNs\x126\n" +
+	"\x17reclaimable_block_count\x18\a \x01(\x04R\x15reclaimableBlockCount\"\x80\x01\n" +
 	"\x15SetTrashPolicyRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12,\n" +
 	"\x06policy\x18\x02 \x01(\v2\x14.blindfs.TrashPolicyR\x06policy\x12!\n" +

@@ -50,6 +50,13 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrashSnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashSnapshot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AdditionIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdditionIndex))
 		i--
@@ -2736,6 +2743,11 @@ func (m *TrashSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReclaimableBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimableBlockCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.FirstServiceTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstServiceTimeNs))
 		i--
@@ -2901,6 +2913,9 @@ func (m *Inode) SizeVT() (n int) {
 	}
 	if m.AdditionIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdditionIndex))
+	}
+	if m.TrashSnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashSnapshot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3936,6 +3951,9 @@ func (m *TrashSummary) SizeVT() (n int) {
 	if m.FirstServiceTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstServiceTimeNs))
 	}
+	if m.ReclaimableBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimableBlockCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4433,6 +4451,25 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdditionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSnapshot", wireType)
+			}
+			m.TrashSnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashSnapshot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10272,6 +10309,25 @@ func (m *TrashSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstServiceTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimableBlockCount", wireType)
+			}
+			m.ReclaimableBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimableBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -90,8 +90,10 @@ type ListTrashResponse struct {
 	// The child of each record.
 	Views []*InodeView `protobuf:"bytes,2,rep,name=views,proto3" json:"views,omitempty"`
 	// The after_id of the next page; 0 on the last page.
-	NextAfterId   uint64        `protobuf:"varint,3,opt,name=next_after_id,json=nextAfterId,proto3" json:"next_after_id,omitempty"`
-	Summary       *TrashSummary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	NextAfterId uint64        `protobuf:"varint,3,opt,name=next_after_id,json=nextAfterId,proto3" json:"next_after_id,omitempty"`
+	Summary     *TrashSummary `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The records with a lower ID precede the shard's last recovery.
+	RecoveryBase  uint64 `protobuf:"varint,5,opt,name=recovery_base,json=recoveryBase,proto3" json:"recovery_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *ListTrashResponse) GetSummary() *TrashSummary {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *ListTrashResponse) GetRecoveryBase() uint64 {
+	if x != nil {
+		return x.RecoveryBase
+	}
+	return 0
 }
 
 // PurgeTrashRequest erases up to MaxPurgedRecords records. It is idempotent, because no ID is reused.
@@ -270,7 +279,7 @@ func (x *PurgeTrashResponse) GetMore() bool {
 	return false
 }
 
-// EvictTrashRequest makes a shard erase the oldest records of the volume whose trash has the most blocks.
+// EvictTrashRequest makes a shard erase the oldest records that no snapshot retains, from the volume with the most such blocks.
 type EvictTrashRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -326,7 +335,7 @@ func (x *EvictTrashRequest) GetBlockCount() uint64 {
 
 type EvictTrashResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// TrashSummary.block_count of that volume before the request.
+	// TrashSummary.reclaimable_block_count of that volume before the request.
 	LargestBlockCount uint64 `protobuf:"varint,1,opt,name=largest_block_count,json=largestBlockCount,proto3" json:"largest_block_count,omitempty"`
 	FreedBlockCount   uint64 `protobuf:"varint,2,opt,name=freed_block_count,json=freedBlockCount,proto3" json:"freed_block_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -385,12 +394,13 @@ const file_trash_proto_rawDesc = "" +
 	"\x10ListTrashRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x19\n" +
 	"\bafter_id\x18\x02 \x01(\x04R\aafterId\x12!\n" +
-	"\fomit_records\x18\x03 \x01(\bR\vomitRecords\"\xc2\x01\n" +
+	"\fomit_records\x18\x03 \x01(\bR\vomitRecords\"\xe7\x01\n" +
 	"\x11ListTrashResponse\x12.\n" +
 	"\arecords\x18\x01 \x03(\v2\x14.blindfs.TrashRecordR\arecords\x12(\n" +
 	"\x05views\x18\x02 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12\"\n" +
 	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\x12/\n" +
-	"\asummary\x18\x04 \x01(\v2\x15.blindfs.TrashSummaryR\asummary\"\x7f\n" +
+	"\asummary\x18\x04 \x01(\v2\x15.blindfs.TrashSummaryR\asummary\x12#\n" +
+	"\rrecovery_base\x18\x05 \x01(\x04R\frecoveryBase\"\x7f\n" +
 	"\x11PurgeTrashRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1d\n" +

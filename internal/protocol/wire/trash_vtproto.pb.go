@@ -103,6 +103,11 @@ func (m *ListTrashResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryBase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryBase))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Summary != nil {
 		size, err := m.Summary.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -388,6 +393,9 @@ func (m *ListTrashResponse) SizeVT() (n int) {
 	if m.Summary != nil {
 		l = m.Summary.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryBase != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryBase))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -717,6 +725,25 @@ func (m *ListTrashResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryBase", wireType)
+			}
+			m.RecoveryBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryBase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -104,7 +105,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 	case kindRestoreEntries:
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
 	case kindStepSnapshot:
-		return applyRequest(payload, batch.StepSnapshot)
+		return applyRequest(payload, func(step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
+			defer namespace.RecountReclaimableTrash(tx, format.VolumeID(step.Volume))
+			return batch.StepSnapshot(step)
+		})
 	case kindAcquireReadLeases:
 		return applyRequest(payload, func(request *wire.AcquireReadLeasesRequest) (*wire.AcquireReadLeasesResponse, error) {
 			return readlease.ApplyAcquisition(tx, entry, readObjectVersion, request)

@@ -27,8 +27,7 @@ func GetHistory(reader kv.Reader, key FileKey) *wire.ContentsHistory {
 		return &wire.ContentsHistory{}
 	}
 	history := buildHistory(record)
-	// RestartFeed has raised the sequence to the base of the shard's last recovery.
-	history.RecoveryNumber = uint32(loadSummary(reader).newestSequence / format.GetRecoveryBase(1))
+	history.RecoveryNumber = GetRecoveryNumber(reader)
 	history.SpansRecovery = len(record.SkippedGenerations) > 0 || record.RecoveryNumber < history.RecoveryNumber
 	return history
 }

@@ -16,6 +16,11 @@ func RestartFeed(tx kv.Writer, recoveryNumber uint32) {
 	totals.store(tx)
 }
 
+// GetRecoveryNumber returns that of the shard's last recovery, to whose base RestartFeed has raised the sequence.
+func GetRecoveryNumber(reader kv.Reader) uint32 {
+	return uint32(loadSummary(reader).newestSequence / format.GetRecoveryBase(1))
+}
+
 // ResetRepair makes RepairCursor 0 until a repair has compared the files with their inodes.
 func ResetRepair(tx kv.Writer) { tx.Delete(makeIntegerKey(prefixAccessCursor, uint64(RepairCursor))) }
 

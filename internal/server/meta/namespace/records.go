@@ -38,7 +38,8 @@ const (
 	prefixTombstone                        // target shard, then a queue
 	prefixTrashRecord                      // volume, ID -> wire.TrashRecord
 	prefixTrashSummary                     // volume -> wire.TrashSummary
-	prefixTrashBlocks                      // -> the sum of the summaries' block counts
+	prefixTrashBlocks                      // -> the sum of the summaries' reclaimable block counts
+	prefixTrashSnapshot                    // volume, Inode.trash_snapshot -> the sum of those inodes' block counts
 )
 
 // address identifies an inode within a shard.

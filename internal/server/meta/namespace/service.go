@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -39,6 +40,8 @@ type service struct {
 	features *cluster.FeatureGate
 
 	reservations reservation.Table[address]
+	// retainedRanges maps a volume ID to a retainedRange.
+	retainedRanges sync.Map
 }
 
 // Register installs the namespace handlers, and the cleanup task of each shard's leader.

@@ -22,6 +22,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
 )
 
 // The default policy is part of the state machine, so a change of it needs a feature level.
@@ -31,14 +32,6 @@ const (
 	defaultTrashBlockCount  = 10 << 40 / format.BlockSize
 	maxTrashRecordCount     = 10_000_000
 )
-
-// GetTrashBlocks returns the stored blocks of all TRASHED inodes of a shard.
-func GetTrashBlocks(r kv.Reader) uint64 {
-	if value := r.Get([]byte{prefixTrashBlocks}); value != nil {
-		return binary.BigEndian.Uint64(value)
-	}
-	return 0
-}
 
 func (t treeReader) encodeTrashKey(id uint64) []byte {
 	return binary.BigEndian.AppendUint64(encodeVolumePrefix(prefixTrashRecord, uint64(t.volume)), id)
@@ -85,22 +78,6 @@ func (t treeReader) loadTrashSummary() *wire.TrashSummary {
 
 func (t treeWriter) storeTrashSummary(summary *wire.TrashSummary) {
 	t.tx.Set(encodeVolumePrefix(prefixTrashSummary, uint64(t.volume)), wire.MustMarshal(summary))
-}
-
-// addTrashBlocks changes the totals of the volume and the shard.
-func (t treeWriter) addTrashBlocks(delta int64) {
-	if delta != 0 {
-		summary := t.loadTrashSummary()
-		summary.BlockCount += uint64(delta)
-		t.storeTrashSummary(summary)
-		t.tx.Set([]byte{prefixTrashBlocks}, binary.BigEndian.AppendUint64(nil, GetTrashBlocks(t.tx)+uint64(delta)))
-	}
-}
-
-// setTrashBlockCount changes inode, which the caller stores, and the totals.
-func (t treeWriter) setTrashBlockCount(inode *wire.Inode, blockCount uint64) {
-	t.addTrashBlocks(int64(blockCount - inode.TrashBlockCount))
-	inode.TrashBlockCount = blockCount
 }
 
 // addTrashRecord must precede the removal or replacement of the entry of child in parent.
@@ -164,6 +141,8 @@ func (t treeWriter) trashInode(file format.FileID, inode *wire.Inode, fileShard 
 // recordTrashedContents counts the blocks of contents that their shard has marked with version.
 func (t treeWriter) recordTrashedContents(file format.FileID, version, blockCount uint64) {
 	if inode := t.findInode(file); inode.GetTrashCount() > 0 && inode.TrashVersion == version {
+		t.setTrashBlockCount(inode, 0)
+		inode.TrashSnapshot = snapshot.FindNewestWithout(t.tx, uint64(t.volume), t.encodeKey(prefixInode, file))
 		t.setTrashBlockCount(inode, blockCount)
 		storeInode(t.tx, address{t.volume, file}, inode)
 	}
@@ -279,7 +258,7 @@ func (t treeWriter) setTrashPolicy(policy *wire.TrashPolicy) error {
 // deleteTrashSummary ends the purge of a volume.
 func (t treeWriter) deleteTrashSummary() {
 	if key := encodeVolumePrefix(prefixTrashSummary, uint64(t.volume)); t.tx.Get(key) != nil {
-		t.addTrashBlocks(-int64(t.loadTrashSummary().BlockCount))
+		t.setReclaimableBlockCount(t.loadTrashSummary(), 0)
 		t.tx.Delete(key)
 	}
 }

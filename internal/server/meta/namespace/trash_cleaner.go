@@ -74,7 +74,7 @@ func (s *service) cleanTrash(ctx context.Context, shard uint32) error {
 	}
 	if s.lacksMetadataSpace() {
 		largest := slices.MaxFunc(trashes, func(a, b volumeTrash) int { return cmp.Compare(a.RecordCount, b.RecordCount) })
-		_, evictionErr := s.evictRecords(ctx, largest.volume, wire.MaxPurgedRecords, 0, "the metadata servers lack space")
+		_, evictionErr := s.evictRecords(ctx, largest.volume, allRecords, wire.MaxPurgedRecords, 0, "the metadata servers lack space")
 		err = errors.Join(err, evictionErr)
 	}
 	return err
@@ -116,11 +116,11 @@ func (s *service) enforcePolicy(ctx context.Context, volume uint64, now cleanupT
 		switch trash := (volumeTrash{volume, summary}); {
 		case trash.hasExpired(trash.FirstServiceTimeNs, now):
 			var ids []uint64
-			if ids, err = s.selectOldestRecords(volume, func(record *wire.TrashRecord, _ uint64) bool { return trash.hasExpired(record.ServiceTimeNs, now) }); err == nil {
+			if ids, err = s.selectOldestRecords(volume, allRecords, func(record *wire.TrashRecord, _ uint64) bool { return trash.hasExpired(record.ServiceTimeNs, now) }); err == nil {
 				err = s.eraseRecords(ctx, volume, ids)
 			}
 		case trash.exceedsLimits():
-			_, err = s.evictRecords(ctx, volume, computeExcess(trash.RecordCount, trash.Policy.MaxRecordCount), computeExcess(trash.BlockCount, trash.Policy.MaxBlockCount),
+			_, err = s.evictRecords(ctx, volume, allRecords, computeExcess(trash.RecordCount, trash.Policy.MaxRecordCount), computeExcess(trash.BlockCount, trash.Policy.MaxBlockCount),
 				"the trash exceeds its limit")
 		default:
 			return nil
@@ -132,9 +132,9 @@ func (s *service) enforcePolicy(ctx context.Context, volume uint64, now cleanupT
 }
 
 // evictRecords erases the oldest records until it has reached both recordCount and blockCount, or wire.MaxPurgedRecords.
-func (s *service) evictRecords(ctx context.Context, volume, recordCount, blockCount uint64, reason string) (freedBlockCount uint64, err error) {
+func (s *service) evictRecords(ctx context.Context, volume uint64, scope recordScope, recordCount, blockCount uint64, reason string) (freedBlockCount uint64, err error) {
 	var selectedCount uint64
-	ids, err := s.selectOldestRecords(volume, func(_ *wire.TrashRecord, recordBlockCount uint64) bool {
+	ids, err := s.selectOldestRecords(volume, scope, func(_ *wire.TrashRecord, recordBlockCount uint64) bool {
 		if selectedCount >= recordCount && freedBlockCount >= blockCount {
 			return false
 		}
@@ -162,9 +162,9 @@ func (s *service) evictTrash(ctx context.Context, caller rpc.Peer, request *wire
 	if err != nil || len(trashes) == 0 {
 		return &wire.EvictTrashResponse{}, err
 	}
-	largest := slices.MaxFunc(trashes, func(a, b volumeTrash) int { return cmp.Compare(a.BlockCount, b.BlockCount) })
-	response := &wire.EvictTrashResponse{LargestBlockCount: largest.BlockCount}
-	response.FreedBlockCount, err = s.evictRecords(ctx, largest.volume, 0, min(request.BlockCount, largest.BlockCount), "the storage servers lack space")
+	largest := slices.MaxFunc(trashes, func(a, b volumeTrash) int { return cmp.Compare(a.ReclaimableBlockCount, b.ReclaimableBlockCount) })
+	response := &wire.EvictTrashResponse{LargestBlockCount: largest.ReclaimableBlockCount}
+	response.FreedBlockCount, err = s.evictRecords(ctx, largest.volume, reclaimableRecords, 0, min(request.BlockCount, largest.ReclaimableBlockCount), "the storage servers lack space")
 	if response.FreedBlockCount > 0 {
 		_ = (&cleaner{service: s, shard: request.Shard}).deliverAllTombstones(ctx) // Puts may be waiting. The next pass repeats a failed delivery.
 	}

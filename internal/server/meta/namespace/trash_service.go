@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
@@ -74,6 +75,7 @@ func (s *service) listTrash(ctx context.Context, _ rpc.Peer, request *wire.ListT
 	var records []*wire.TrashRecord
 	page := &wire.ListTrashResponse{}
 	err := s.readTrash(ctx, request.Volume, func(t treeReader) {
+		page.RecoveryBase = format.GetRecoveryBase(content.GetRecoveryNumber(t.reader))
 		if page.Summary = t.loadTrashSummary(); !request.OmitRecords && page.Summary.RecordCount > 0 && request.AfterId < page.Summary.LastId {
 			records = t.scanTrash(max(request.AfterId+1, page.Summary.FirstId), wire.MaxEntriesPerPage)
 		}
@@ -133,7 +135,7 @@ func (s *service) purgeTrash(ctx context.Context, peer rpc.Peer, request *wire.P
 // selectPurgedRecords returns those of the requested IDs that exist.
 func (s *service) selectPurgedRecords(request *wire.PurgeTrashRequest) (ids []uint64, err error) {
 	if request.ThroughId != 0 {
-		return s.selectOldestRecords(request.Volume, func(record *wire.TrashRecord, _ uint64) bool { return record.Id <= request.ThroughId })
+		return s.selectOldestRecords(request.Volume, allRecords, func(record *wire.TrashRecord, _ uint64) bool { return record.Id <= request.ThroughId })
 	}
 	for batch := range slices.Chunk(request.Ids, viewsPerLock) {
 		err = cmp.Or(err, s.readLocalTrash(request.Volume, func(t treeReader) {
@@ -147,25 +149,41 @@ func (s *service) selectPurgedRecords(request *wire.PurgeTrashRequest) (ids []ui
 	return ids, err
 }
 
+// recordScope selects the candidates of an erasure.
+type recordScope int
+
+const (
+	allRecords recordScope = iota
+	// reclaimableRecords are those whose inodes no snapshot has.
+	reclaimableRecords
+)
+
 // selectOldestRecords returns up to wire.MaxPurgedRecords IDs, and stops at the first record that accept refuses.
 // blockCount is what erasing that record would free, in addition to the earlier ones.
-func (s *service) selectOldestRecords(volume uint64, accept func(record *wire.TrashRecord, blockCount uint64) bool) (ids []uint64, err error) {
+func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept func(record *wire.TrashRecord, blockCount uint64) bool) (ids []uint64, err error) {
 	recordCounts := map[format.FileID]uint32{}
-	for nextID, more := uint64(0), true; more && err == nil && len(ids) < wire.MaxPurgedRecords; {
+	var nextID uint64
+	if scope == reclaimableRecords {
+		nextID, err = s.findFirstReclaimableID(volume)
+	}
+	for more := true; more && err == nil && len(ids) < wire.MaxPurgedRecords; {
 		err = s.readLocalTrash(volume, func(t treeReader) {
 			records := t.scanTrash(max(nextID, t.loadTrashSummary().FirstId), viewsPerLock)
 			more = len(records) == viewsPerLock
 			for _, record := range records {
 				file, blockCount := format.FileID(record.Child), uint64(0)
+				if nextID = record.Id + 1; scope == reclaimableRecords && t.isInSnapshot(file) {
+					continue
+				}
 				recordCounts[file]++
 				if inode := t.findInode(file); inode.GetTrashCount() == recordCounts[file] {
 					blockCount = inode.TrashBlockCount
 				}
-				if !accept(record, blockCount) {
+				if len(ids) == wire.MaxPurgedRecords || !accept(record, blockCount) {
 					more = false
 					return
 				}
-				ids, nextID = append(ids, record.Id), record.Id+1
+				ids = append(ids, record.Id)
 			}
 		})
 	}

@@ -73,7 +73,7 @@ func TestRandomTrashCommandsKeepInvariants(t *testing.T) {
 		for cursor := []byte{}; cursor != nil; {
 			cursor = PurgeVolume(s, testVolume, cursor)
 		}
-		require.Empty(t, s.listRecords(prefixTrashRecord, prefixTrashSummary))
+		require.Empty(t, s.listRecords(prefixTrashRecord, prefixTrashSnapshot))
 		require.Zero(t, GetTrashBlocks(s))
 	}
 	require.Greater(t, restoreCount, uint64(20))

@@ -25,7 +25,7 @@ func encodeVolumePrefix(prefix byte, volume uint64) []byte {
 // cursor is nil for the first batch, and next is nil after the last.
 func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 	var keys [][]byte
-	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord} {
+	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord, prefixTrashSnapshot} {
 		start := encodeVolumePrefix(kind, volume)
 		end := kv.GetPrefixEnd(start)
 		if bytes.Compare(cursor, start) > 0 {

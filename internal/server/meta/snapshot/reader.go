@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -22,6 +23,15 @@ func NewReader(live kv.Reader, volume, id uint64) (kv.Reader, error) {
 		return nil, newMissingError(volume, id)
 	}
 	return reader{live, id}, nil
+}
+
+// FindNewestWithout returns the newest snapshot of volume that lacks key, or 0. The key must exist, and never have been deleted.
+func FindNewestWithout(live kv.Reader, volume uint64, key []byte) uint64 {
+	ids := loadIDs(live, volume)
+	if count := sort.Search(len(ids), func(index int) bool { return reader{live, ids[index]}.Get(key) != nil }); count > 0 {
+		return ids[count-1]
+	}
+	return 0
 }
 
 // newMissingError avoids NotFound, which would tell a client that the snapshot lacks a name.

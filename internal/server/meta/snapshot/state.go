@@ -47,6 +47,9 @@ func (s *State) AppendTo(buffer []byte) []byte {
 // HasSnapshots reports whether changes must call Preserve.
 func (s *State) HasSnapshots() bool { return s.newestID != 0 }
 
+// GetNewestID returns 0 if the volume has no snapshot.
+func (s *State) GetNewestID() uint64 { return s.newestID }
+
 // CheckNotFrozen returns an error on which the caller sends its request again.
 func (s *State) CheckNotFrozen() error {
 	if s.frozenID != 0 {

@@ -1,0 +1,111 @@
+package namespace
+
+// A snapshot retains the blocks of every file whose inode it has, including one that is already trashed. The other
+// trashed blocks are reclaimable. They are summed by Inode.trash_snapshot, so that creating or dropping a snapshot
+// changes no inode.
+
+import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/snapshot"
+)
+
+// GetTrashBlocks returns the reclaimable blocks of all TRASHED inodes of a shard.
+func GetTrashBlocks(r kv.Reader) uint64 { return loadCounter(r, []byte{prefixTrashBlocks}) }
+
+func loadCounter(r kv.Reader, key []byte) uint64 {
+	if value := r.Get(key); value != nil {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// addToCounter subtracts if delta has wrapped.
+func addToCounter(tx kv.Writer, key []byte, delta uint64) {
+	if count := loadCounter(tx, key) + delta; count == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Set(key, binary.BigEndian.AppendUint64(nil, count))
+	}
+}
+
+func (t treeReader) encodeTrashSnapshotKey(snapshotID uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeVolumePrefix(prefixTrashSnapshot, uint64(t.volume)), snapshotID)
+}
+
+func (t treeReader) getNewestSnapshotID() uint64 {
+	fence := content.LoadVolumeFence(t.reader, t.volume)
+	return fence.GetNewestID()
+}
+
+// isInSnapshot reports whether a snapshot has an inode that exists.
+func (t treeReader) isInSnapshot(file format.FileID) bool {
+	newestID := t.getNewestSnapshotID()
+	return newestID != 0 && snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) < newestID
+}
+
+// setTrashBlockCount changes inode, which the caller stores, and the totals.
+func (t treeWriter) setTrashBlockCount(inode *wire.Inode, blockCount uint64) {
+	delta := blockCount - inode.TrashBlockCount
+	if delta == 0 {
+		return
+	}
+	summary := t.loadTrashSummary()
+	inode.TrashBlockCount, summary.BlockCount = blockCount, summary.BlockCount+delta
+	addToCounter(t.tx, t.encodeTrashSnapshotKey(inode.TrashSnapshot), delta)
+	if inode.TrashSnapshot >= t.getNewestSnapshotID() {
+		t.setReclaimableBlockCount(summary, summary.ReclaimableBlockCount+delta)
+	}
+	t.storeTrashSummary(summary)
+}
+
+// setReclaimableBlockCount changes summary, which the caller stores, and the total of the shard.
+func (t treeWriter) setReclaimableBlockCount(summary *wire.TrashSummary, blockCount uint64) {
+	addToCounter(t.tx, []byte{prefixTrashBlocks}, blockCount-summary.ReclaimableBlockCount)
+	summary.ReclaimableBlockCount = blockCount
+}
+
+// RecountReclaimableTrash must follow each change of a volume's snapshots. It writes nothing if the trash has no blocks.
+func RecountReclaimableTrash(tx kv.Writer, volume format.VolumeID) {
+	t, blockCount := newTreeWriter(tx, volume, consensus.Entry{}), uint64(0)
+	tx.Scan(t.encodeTrashSnapshotKey(t.getNewestSnapshotID()), kv.GetPrefixEnd(encodeVolumePrefix(prefixTrashSnapshot, uint64(volume))), func(_, value []byte) bool {
+		blockCount += binary.BigEndian.Uint64(value)
+		return true
+	})
+	if summary := t.loadTrashSummary(); summary.ReclaimableBlockCount != blockCount {
+		t.setReclaimableBlockCount(summary, blockCount)
+		t.storeTrashSummary(summary)
+	}
+}
+
+// retainedRange says that a snapshot has the inode of every record below endID.
+type retainedRange struct{ snapshotID, endID uint64 }
+
+// findFirstReclaimableID returns a lower bound of the IDs of the records whose inodes no snapshot has. It continues the
+// search of the previous call, so that a long one that outlasts its request is not repeated.
+func (s *service) findFirstReclaimableID(volume uint64) (_ uint64, err error) {
+	stored, _ := s.retainedRanges.Load(volume)
+	retained, _ := stored.(retainedRange)
+	for more := true; more && err == nil; s.retainedRanges.Store(volume, retained) {
+		err = s.readLocalTrash(volume, func(t treeReader) {
+			if newestID := t.getNewestSnapshotID(); newestID != retained.snapshotID {
+				retained = retainedRange{snapshotID: newestID}
+			}
+			records := t.scanTrash(max(retained.endID, t.loadTrashSummary().FirstId), viewsPerLock)
+			more = len(records) == viewsPerLock
+			for _, record := range records {
+				if !t.isInSnapshot(format.FileID(record.Child)) {
+					more = false
+					return
+				}
+				retained.endID = record.Id + 1
+			}
+		})
+	}
+	return retained.endID, err
+}
