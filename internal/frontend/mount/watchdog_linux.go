@@ -65,7 +65,9 @@ func startWatchdog(device *fuseDevice, connectionID uint32) (watchdog, error) {
 		defer writer.Close()
 		runtime.LockOSThread() // Pdeathsig follows the exit of this thread.
 		defer runtime.UnlockOSThread()
-		started <- runWithoutAmbientCapabilities(child.Start)
+		// Start reads the descriptor of device.file, which the end of the connection must not close meanwhile.
+		_, err := device.useDescriptor(func(int) (int, error) { return 0, runWithoutAmbientCapabilities(child.Start) })
+		started <- err
 		_ = child.Wait() // The mount can run without it.
 	}()
 	return watchdog{writer, child, exited}, <-started
