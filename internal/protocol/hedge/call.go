@@ -64,6 +64,9 @@ func (c *Call) Run(ctx context.Context, driver *Driver, policy Policy) error {
 			}
 			c.Now = time.Now()
 		}
+		if deadline, ok := ctx.Deadline(); ok && !c.Now.Before(deadline) {
+			<-ctx.Done() // Its timer may run after that of an attempt, whose retry nobody would wait for.
+		}
 		if ctx.Err() != nil {
 			return policy.HandleTimeout(ctx)
 		}

@@ -112,3 +112,22 @@ func TestPolicyRunsOnlyAfterEvents(t *testing.T) {
 		})
 	}
 }
+
+// lateContext has a deadline 1 ms before it ends, like a context whose timer has not run yet.
+type lateContext struct{ context.Context }
+
+func (c lateContext) Deadline() (time.Time, bool) {
+	deadline, ok := c.Context.Deadline()
+	return deadline.Add(-time.Millisecond), ok
+}
+
+func TestPolicyDoesNotAdvanceAtDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := newDriver(t)
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Millisecond)
+		defer cancel()
+		p := &quorumPolicy{addresses: []string{"paused"}, missingCount: 1, wakeDelay: 5 * time.Millisecond, startTime: time.Now()}
+		require.ErrorIs(t, p.Run(lateContext{ctx}, driver, p), context.DeadlineExceeded)
+		require.Equal(t, []string{"0 step", "6 context deadline exceeded"}, p.events)
+	})
+}
