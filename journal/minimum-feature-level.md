@@ -48,5 +48,6 @@ the cluster served nothing. `deploy/check_upgrade.sh` passes from 2009b4a.
 | known41-upgrade | 1 | This release serves no commit below level 2. What the second release let exceed a quota is an upgrade step. | `TestClusterServesOnlyFromMinFeatureLevel` |
 | lead2c | Unconfirmed volume: 1. Confirmed volume: an upgrade step | The old release has chosen the key, and only an administrator of the volume can rotate it. | `TestUpgradeRetiresKeyOfUnconfirmedRestore` |
 
-One check of a lower level remains, in `replica.shouldForward`: its fault tests select direct puts with it. `metaclient` also still reports
-an unknown outcome for a mutation that times out after a redirect, which only older servers needed and which errs on the safe side.
+Three branches went later. `replica.shouldForward` checked the level because its fault tests selected direct puts with it; their servers now
+refuse receipt keys instead. `metaclient` reported an unknown outcome after a redirect, although 2009b4a already answers `Unavailable` once it has proposed.
+A forwarded call turned `UnsupportedVersion` into `Unavailable`, although 2009b4a has every forwarding method; it now fails as a direct call does.

@@ -11,16 +11,12 @@ import (
 type deliveries struct {
 	// unresolvedCount copies are in flight, or have ended without an answer that says what they did.
 	unresolvedCount int
-	// isRedirected is set once a server has answered NotLeader, which a deposed leader of an older release does after
-	// proposing. This release answers Unavailable then.
-	isRedirected bool
 }
 
 func (d *deliveries) recordSend() { d.unresolvedCount++ }
 
 func (d *deliveries) recordResult(err error) {
 	code := errcode.GetCode(err)
-	d.isRedirected = d.isRedirected || code == errcode.NotLeader
 	if errors.Is(err, rpc.ErrNotSent) || code != errcode.Unavailable && code != errcode.Closed && code != errcode.Internal {
 		d.unresolvedCount--
 	}
@@ -29,8 +25,7 @@ func (d *deliveries) recordResult(err error) {
 // classifyMutationError returns OutcomeUnknown unless err, the result of the call, shows that no copy took effect.
 // Even a refusal can follow from the success of an earlier copy.
 func (d *deliveries) classifyMutationError(err error) error {
-	isAnswer := !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.Closed) && !errors.Is(err, rpc.ErrRefused)
-	if err == nil || d.unresolvedCount == 0 && (isAnswer || !d.isRedirected) {
+	if err == nil || d.unresolvedCount == 0 {
 		return err
 	}
 	return errcode.NewOutcomeUnknown(err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,8 @@ var storageNames = []string{"s0", "s1", "s2", "s3", "s4"}
 type fakeCluster struct {
 	net    *simnet.Net
 	client *replica.Client
+	// hasReceiptKeys enables forwarding. Without it, the servers refuse GetReceiptKey and all puts are direct.
+	hasReceiptKeys atomic.Bool
 
 	mutex     sync.Mutex
 	placement *wire.PlacementMap
@@ -82,6 +85,10 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) *rpc
 
 func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeStorage) {
 	wire.GetReceiptKey.HandleInline(server, func(_ rpc.Peer, _ *wire.ReceiptKeyRequest, reply func(*wire.ReceiptKey, error)) {
+		if !c.hasReceiptKeys.Load() {
+			reply(nil, errcode.Overloaded)
+			return
+		}
 		reply(&wire.ReceiptKey{Key: []byte(name)}, nil)
 	})
 	s.fragments = map[uint64][]byte{}

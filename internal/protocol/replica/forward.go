@@ -30,11 +30,8 @@ var sampleRequest = &wire.ReceiptKeyRequest{Padding: make([]byte, peer.SampleSiz
 // two thirds of its messages and bytes, but a large fragment then crosses two links in sequence. That pays
 // only if the first is much the slower, which is assumed of a client on a WAN. A congested forwarder looks like a
 // hung one, so small puts then go to all three servers, which does not add to their writes.
-func (c *Client) shouldForward(cluster *wire.ClusterInfo, blockCount uint32) bool {
-	switch {
-	case cluster.GetPlacement().GetFeatureLevel() < format.MinFeatureLevel:
-		return false
-	case blockCount >= largeTransferBlocks:
+func (c *Client) shouldForward(blockCount uint32) bool {
+	if blockCount >= largeTransferBlocks {
 		return c.meta.IsOnWAN()
 	}
 	// The latency of a client on a WAN may be that of its own link, unless a forwarder has held a put.

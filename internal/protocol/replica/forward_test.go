@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -19,29 +18,28 @@ func (c *fakeCluster) putFragment(t *testing.T) error {
 	return err
 }
 
-func (c *fakeCluster) raiseFeatureLevel(t *testing.T) {
-	c.moveGroup([]uint32{0, 1, 2}, nil)
-	c.withLock(func() { c.placement.FeatureLevel = format.MinFeatureLevel })
-	_, err := c.putBlock(t, 0) // It learns of the new map, and fetches the keys.
+func (c *fakeCluster) enableForwarding(t *testing.T) {
+	c.hasReceiptKeys.Store(true)
+	_, err := c.putBlock(t, 0) // It fetches the keys.
 	require.NoError(t, err)
 	time.Sleep(roundTrip)
 }
 
 func countForwards(s *fakeStorage) int { return s.forwardCount }
 
-func TestForwardingRequiresFeatureLevel(t *testing.T) {
+func TestForwardingRequiresReceiptKeys(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, c.putFragment(t))
 		require.Equal(t, []int{0, 0, 0, 0, 0}, c.getCounts(countForwards))
-		c.raiseFeatureLevel(t)
+		c.enableForwarding(t)
 		require.NoError(t, c.putFragment(t))
-		require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
+		require.Equal(t, []int{0, 0, 1, 0, 0}, c.getCounts(countForwards))
 	})
 }
 
 func TestPutGoesToTheServerThatSuppliedItsBase(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.raiseFeatureLevel(t)
+		c.enableForwarding(t)
 		for range 3 {
 			require.NoError(t, c.getBlocks(t, 0))
 			require.NoError(t, c.putFragment(t))
@@ -65,7 +63,7 @@ func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-				c.raiseFeatureLevel(t)
+				c.enableForwarding(t)
 				c.withLock(func() {
 					c.servers[0].putErr, c.servers[2].putErr = errcode.NoSpace, errcode.NoSpace
 					c.servers[1].computeReceipt = test.computeReceipt
@@ -79,7 +77,7 @@ func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
 
 func TestFailedPeerGetsDirectPutDespiteQuorum(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.raiseFeatureLevel(t)
+		c.enableForwarding(t)
 		c.withLock(func() {
 			c.servers[1].computeReceipt, c.servers[1].hasSecondPeerFailed = receipt.Key("s2").ComputeReceipt, true
 		})
@@ -96,7 +94,7 @@ func TestForwardingPausesWhileServersAreCongested(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 				c.net.SetFaults(simnet.Faults{MinDelay: delay})
 				c.net.ResetConnections("client")
-				c.raiseFeatureLevel(t)
+				c.enableForwarding(t)
 				countForwardedPuts := func(putLatency time.Duration) (total int) {
 					c.withLock(func() {
 						for index := range c.servers {

@@ -107,7 +107,7 @@ func (p *quorumPut) adoptPlacement(cluster *wire.ClusterInfo) {
 	p.request.PlacementEpoch = p.location.epoch
 	if len(p.location.current) != replicaCount {
 		p.stage, p.retryTime = stageUnplaced, time.Now().Add(p.backoff.NextDelay())
-	} else if p.backoff = newBackoff(); p.client.shouldForward(cluster, p.request.Range.BlockCount) {
+	} else if p.backoff = newBackoff(); p.client.shouldForward(p.request.Range.BlockCount) {
 		p.stage = stageKeys
 	}
 }

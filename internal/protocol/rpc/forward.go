@@ -17,8 +17,7 @@ import (
 var (
 	forwardMethod = NewMethod[envelope, rawMessage](0xfffe, "Forward", RoleMeta, RoleClient, RoleStorage, RoleMeta)
 	deliverMethod = NewMethod[envelope, rawMessage](0xffff, "Deliver", RoleMeta, RoleMeta)
-	// deliverMetaMethod is deliverMethod for a caller of RoleMeta. Released servers lack it, which is a transient error,
-	// whereas they refuse such a caller of deliverMethod with PermissionDenied.
+	// deliverMetaMethod is deliverMethod for a caller of RoleMeta.
 	deliverMetaMethod = NewMethod[envelope, rawMessage](0xfffc, "DeliverMeta", RoleMeta, RoleMeta)
 )
 
@@ -51,10 +50,9 @@ type hopObserver struct{ CallObserver }
 
 func (o hopObserver) HandleResult(err error) { o.CallObserver.HandleResult(classifyHopError(err)) }
 
-// classifyHopError turns the errors that concern one hop, and not the request, into Unavailable. A server
-// of the first release has neither forwarding method.
+// classifyHopError turns the errors that concern one hop, and not the request, into Unavailable.
 func classifyHopError(err error) error {
-	if errors.Is(err, ErrRefused) || errors.Is(err, errcode.UnsupportedVersion) {
+	if errors.Is(err, ErrRefused) {
 		return errcode.New(errcode.Unavailable, "forward request: %v", err)
 	}
 	return err

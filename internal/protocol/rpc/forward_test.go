@@ -61,10 +61,10 @@ func TestForwardedCallKeepsIdentityAndChecks(t *testing.T) {
 func TestFailureToForwardIsTransient(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		f.startProxy(t)
-		require.ErrorIs(t, callForwarded(f.pool, echoMethod, f.address, proxyAddress, newMessage(1)), errcode.Unavailable, "the proxy is not upgraded")
-		require.ErrorIs(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(1)), errcode.Unavailable, "the target is not upgraded")
 		f.acceptForwardedCalls(t)
 		require.NoError(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(7<<20)))
+		unknownMethod := rpc.NewMethod[message, message](1003, "Unknown", rpc.RoleMeta, rpc.RoleClient)
+		require.ErrorIs(t, callForwarded(f.pool, unknownMethod, proxyAddress, f.address, newMessage(1)), errcode.UnsupportedVersion, "as in a direct call")
 		require.ErrorIs(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(rpc.MaxMessageSize-8)), errcode.Unavailable)
 		require.ErrorContains(t, callForwarded(f.pool, echoMethod, proxyAddress, proxyAddress, newMessage(1)), "not the address of a metadata server")
 	})
@@ -86,7 +86,6 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 		f.acceptForwardedCalls(t)
 		peer := rpc.Peer{Role: rpc.RoleMeta, Name: "caller"}
 		pool := newPool(t, f.net.NewHost("caller", peer))
-		require.ErrorIs(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), errcode.Unavailable, "the target is not upgraded")
 
 		var isProxyRemoved atomic.Bool
 		f.server.EnableMetaDelivery(func(proxy rpc.Peer) error {
