@@ -29,9 +29,22 @@ rclone's `MOVE` of a link copied the target's contents, which the request does n
 | --- | --- | --- |
 | dav2 | Fixed | `TestRcloneVerificationSeesAndKeepsALaterWrite` |
 | dav3 | Fixed | `TestRcloneGetsTrueTimeOfABusyFile` |
-| remote9, remote3, dav1, dav7, dav8, share5, dav6, remote8's erased append | Not fixed: rclone does the same with other servers. The bytes are in the trash. | The tests that call `requireRestorable` |
+| remote9, dav8, share5, dav6, remote8's erased append | Not fixed: the same with Apache. The bytes are in the trash. | The tests that call `requireRestorable` |
+| remote3, dav1, dav7 | Not fixed: partly the same with Apache, and otherwise beyond a fix (below) | The same |
 | known10, remote6 | Not fixed: the same elsewhere. The edit never reaches the volume. | `TestChecksumSeparatesVersionsOfEqualSizeAndTime` |
 | remote5 | Not fixed: the same elsewhere. It deletes a local copy. | `TestListingHasExactNameWithControlCharacter` |
 | remote11, remote8's stale read | Not fixed: the same elsewhere | `TestRangesOfReplacedFile` |
 | final1 | Not fixed: the same on ext4 | `TestListingBesideRenamesHasEveryOtherFileOnce` |
 | dav4 | Two size limits, which refuse without effect | `TestLargeUploadOfLockedFileWithHardLinksIsRefused` |
+
+## Where Apache differs
+
+The first version of this entry said that rclone does all of this with other servers too. A second reader ran rclone 1.60.1 and 1.73.3 against Apache 2.4, one run per case, and found three exceptions:
+
+| Row | With blindfs | With Apache | Why no server can prevent it |
+| --- | --- | --- | --- |
+| dav1 | An edit of equal size between the upload and its verification is overwritten by the retry. | Kept: Apache has no checksum, so rclone does not notice the edit. | The retry is an unconditional `PUT` with a correct checksum, like any intended overwrite. Only a false checksum, which was dav2, kept rclone from sending it. |
+| remote3 | An upload of a changing source ends without the file. With 1.60, a download whose source is replaced at equal size deletes the local file. | A file stays, of an unverified version. | rclone acts on a true checksum. The local deletion sends no request. |
+| dav7 | A listing that is refused because of a sparse file of 2 GiB makes 1.73 overwrite despite `--ignore-existing`. | Kept: the listing succeeds. After a 503, it is overwritten too. | rclone takes any failed listing for an empty one, and then sends an ordinary `PUT`. |
+
+Whatever rclone removes or replaces on the volume in these cases is in the trash.
