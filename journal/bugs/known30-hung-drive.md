@@ -1,15 +1,21 @@
-# known30: one hung drive makes its storage server count as down (open)
+# known30: one hung drive made its storage server count as down
 
-**Found** in an earlier round as a limit of the design. `TestHungDriveLeavesItsServerUp` shows it, and is expected to fail.
+**Symptom.** A put that waited 5 s on one of several drives marked the whole server as down. All of its groups lost a copy, and were copied elsewhere after the eviction delay.
 
-**Symptom.** A put that waits 5 s on one of several drives marks the whole server as down. Calls succeed on the other two copies, but all of the server's groups lose one, and are copied elsewhere after the eviction delay.
+**Cause.** The stall detector counted the puts of the server, and `drive.Set` detached only a store that returned an error.
 
-**Cause.** The stall detector counts the puts of the server, and `drive.Set` detaches only a store that returns an error.
+| Option | Assessment |
+| --- | --- |
+| Fail the store of the late put | Reads, changes and checkpoints that are already in a system call would keep the read budget, `feedLock` and `moveLock`. The server would count as up, and neither repair nor erase. |
+| Run each call of `drive.Set` on a goroutine that can be left behind | Misses the files beside the store: cursors, markers, revocations, the quarantine. |
+| **Run each file operation on such a goroutine** (`disk.Guard`) | Built. A hung drive becomes one that returns errors, which was already handled everywhere. |
 
-**Considered, not built.** Failing the store of the late put would pass the test, which hangs only the log's syncs. By the code it would be worse than the bug on a drive that hangs entirely:
+An operation costs a goroutine and a copy, so a lone drive has no guard, and reads from the page cache bypass it.
 
-- Reads, changes and checkpoints run in their callers' goroutines, and cannot be canceled. Those would keep the server's read budget, `feedLock` and `moveLock`, and a blocked put keeps its connection's reader.
-  The server would then count as up, and never be evicted, while it neither erases truncated blocks nor repairs.
-- A failed drive stays unused until a restart. One pause of 5 s in shared hardware would take drives of several servers out at once, with all copies of some blocks.
+- A drive is abandoned only if another one has since completed a sync. Otherwise a pause of shared hardware would start the repair of all drives but one.
+- It is opened again only after its last operation has returned. Its files and its lock are closed only then too, so no old write can follow a new one, not even one of another process.
+- The age of an operation is counted in checks, not in time, so a paused process abandons nothing.
 
-A fix needs calls that can abandon a store, with buffers of their own on the paths of puts and gets, and must reopen the store only after its last abandoned write has returned.
+| ID | Kind | Tests |
+| --- | --- | --- |
+| known30 | 1, fixed | `TestHungDriveLeavesItsServerUp`, `TestHungDriveIsRepairedOnOthersAndUsedAgain`, `TestPauseOfAllDrivesFailsNone`, `TestServerStartsAndStopsBesideHungDrive`, `TestAbandonedWriteKeepsItsBytesAndTheLock` |

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // ByteRange is a range of a segment file.
@@ -84,13 +85,13 @@ func eraseTail(file vfs.File, offset, allocatedSize int64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// vfs.File has no Truncate method, but the operating system's files do. A negligible tail is
-	// overwritten instead, which spares the file system a journal commit.
-	if truncater, ok := file.(interface{ Truncate(int64) error }); ok && max(info.Size(), allocatedSize)-offset > offset/256 {
-		if err := truncater.Truncate(offset); err != nil {
+	// A negligible tail is overwritten, which spares the file system a journal commit.
+	if max(info.Size(), allocatedSize)-offset > offset/256 {
+		if err := disk.Truncate(file, offset); err == nil {
+			return offset, file.Sync()
+		} else if !errors.Is(err, errors.ErrUnsupported) {
 			return 0, err
 		}
-		return offset, file.Sync()
 	}
 	if err := writeZeros(file, offset, info.Size()); err != nil {
 		return 0, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // scanWindowSize is the size of a sequential scan's reads.
@@ -85,7 +86,7 @@ func (l *Log) TryReadAt(position Position, offset int, destination []byte) bool 
 	if h == nil {
 		return false
 	}
-	isComplete := readCached(h.file, destination, position.GetPayloadRange(offset, len(destination)).Offset)
+	isComplete := disk.ReadCached(h.file, destination, position.GetPayloadRange(offset, len(destination)).Offset)
 	return h.release() == nil && isComplete
 }
 

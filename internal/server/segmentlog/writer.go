@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 const (
@@ -148,7 +150,7 @@ func writeDurably(file vfs.File, data []byte, offset int64) error {
 			return err
 		}
 		if data = data[length:]; len(data) > 0 {
-			startWriteback(file, offset, int64(length))
+			disk.StartWriteback(file, offset, int64(length))
 		}
 		offset += int64(length)
 	}

@@ -50,8 +50,8 @@ type Config struct {
 	PollInterval time.Duration
 	// CallTimeout limits each call to a metadata server or a peer. The default is 5 s.
 	CallTimeout time.Duration
-	// DiskTimeout is the age of an unfinished put at which the server reports its disk as stalled. The
-	// cluster then treats the server as down. The default is 5 s.
+	// DiskTimeout is the age of an unfinished put at which its drive counts as failed. If no other drive
+	// works, the cluster treats the server as down. The default is 5 s.
 	DiskTimeout time.Duration
 	// DeletionDelay is the time for which readers can still fetch a superseded block. The default is 5 s.
 	DeletionDelay time.Duration
@@ -115,7 +115,7 @@ func (config *Config) setDefaults() {
 }
 
 func (config *Config) getDriveOptions(onChange func(groups ...uint32)) drive.Options {
-	return drive.Options{ServerName: config.Name, Directories: config.Directories, OnChange: onChange, Store: fragment.Options{
+	return drive.Options{ServerName: config.Name, Directories: config.Directories, OnChange: onChange, Timeout: config.DiskTimeout, Store: fragment.Options{
 		FS:            config.FS,
 		Logger:        config.Logger,
 		CapacityBytes: config.CapacityBytes,

@@ -62,7 +62,7 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		Incarnation:   s.incarnation,
 		Moves:         s.groups.listMoveReports(),
 		Usage:         s.getUsage(0),
-		DiskStalled:   s.stalls.isStalled.Load(),
+		DiskStalled:   s.store.IsStalled(),
 		FeatureLevel:  format.CurrentFeatureLevel,
 		Inventory:     s.store.ListGroups(),
 

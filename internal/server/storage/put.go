@@ -107,10 +107,8 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	id := request.Operation
 	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
 	s.activePuts.Add(1)
-	cohort := s.stalls.beginPut()
 	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
 		s.activePuts.Add(-1)
-		cohort.finishPut()
 		reply(&wire.PutResponse{Incarnation: s.incarnation}, s.convertShortage(err))
 	})
 }

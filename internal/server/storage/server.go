@@ -88,7 +88,6 @@ type Server struct {
 	hasTrash, awaitsTrashEviction atomic.Bool
 
 	activePuts    atomic.Int64
-	stalls        stallDetector
 	deferredBytes *semaphore.Weighted
 	readBytes     *semaphore.Weighted
 	fetchBytes    *semaphore.Weighted
@@ -112,6 +111,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.FS = store.GetFS()
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.ListenAddress, err), store.Close())
@@ -143,7 +143,6 @@ func Start(config Config) (*Server, error) {
 	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.stalls.initialize()
 	s.forwardPool.EnableBatching(rpc.RoleStorage)
 	s.closeOnce = sync.OnceValue(s.close)
 
@@ -173,7 +172,6 @@ func Start(config Config) (*Server, error) {
 		}
 	})
 	s.startTask("heartbeat", config.HeartbeatInterval, s.refreshAssignment)
-	s.startTask("check the disk", config.HeartbeatInterval, s.checkDiskStall)
 	return s, nil
 }
 

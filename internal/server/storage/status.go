@@ -65,8 +65,8 @@ func (s *Server) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty)
 // measureBacklog catches up with the map and the feeds. It returns the number of fragments in each
 // group that await repair, and the size of the garbage among one page of unconfirmed fragments.
 func (s *Server) measureBacklog(ctx context.Context) (missingCounts map[uint32]uint64, orphanBytes int64, err error) {
-	if err := s.getStallError(); err != nil {
-		return nil, 0, err
+	if s.store.IsStalled() {
+		return nil, 0, fmt.Errorf("its disk has held a put for more than %v", s.config.DiskTimeout)
 	}
 	if s.store.IsDiskFull() {
 		return nil, 0, errors.New("its disk is full")

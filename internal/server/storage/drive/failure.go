@@ -38,21 +38,27 @@ func (s *Set) detachDrive(index int, store *fragment.Store, cause error) {
 		return
 	}
 	groups := s.layout.Load().listGroups(store)
-	s.drives[index].store, s.drives[index].err = nil, cause
+	s.drives[index].store, s.drives[index].err, s.drives[index].isClosing = nil, cause, true
 	if errors.Is(cause, fs.ErrNotExist) {
 		s.drives[index].hasIdentity = false // The drive was removed, and may be back before the next check.
+	} else if errors.Is(cause, disk.ErrAbandoned) { // It has lost nothing.
+		s.drives[index].hasIdentity, s.drives[index].retryTime = false, time.Now().Add(reopenDelay)
 	}
 	s.updateLayout(nil)
 	s.options.OnChange(groups...)
 	s.mutex.Unlock()
 	s.options.Store.Logger.Error("drive failed; repairing its groups on the others", "directory", s.options.Directories[index], "group_count", len(groups))
 	_ = store.Close() // It repeats cause.
+	s.updateDrive(index, func(d *drive) { d.isClosing = false })
 }
 
-// CheckDrive fails the drive of Options.Directories[index] if it was removed, and opens it if it was replaced. It can
-// block for as long as the drive does. Calls for one drive must not overlap.
+// CheckDrive fails the drive of Options.Directories[index] if it was removed, and opens it if it was replaced or
+// no longer hangs. It can block for as long as a lone drive does. Calls for one drive must not overlap.
 func (s *Set) CheckDrive(index int) {
 	d := s.copyDrives()[index]
+	if !s.renewGuard(index, d) {
+		return
+	}
 	owner, err := s.options.readIdentity(d.directory)
 	switch {
 	case disk.LacksDescriptors(err):
@@ -75,7 +81,7 @@ func (s *Set) CheckDrive(index int) {
 		if d.err = err; !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			d.retryTime = time.Now().Add(reopenDelay)
 		}
-		s.updateDrive(index, func(stored *drive) { *stored = d })
+		s.updateDrive(index, func(stored *drive) { stored.err, stored.retryTime = d.err, d.retryTime })
 	}
 }
 

@@ -74,7 +74,9 @@ func (o *Options) readIdentity(directory string) (owner identity, err error) {
 		return owner, err
 	}
 	defer file.Close()
-	if err := json.NewDecoder(io.LimitReader(file, maxIdentitySize)).Decode(&owner); err != nil {
+	if err := json.NewDecoder(io.LimitReader(file, maxIdentitySize)).Decode(&owner); errors.Is(err, disk.ErrAbandoned) {
+		return owner, err
+	} else if err != nil {
 		return owner, errcode.New(errcode.Corrupt, "decode %s: %v", identityFileName, err)
 	}
 	return owner, nil

@@ -14,6 +14,7 @@
 package drive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ type Options struct {
 	Directories []string
 	// Store configures the stores, which share its CapacityBytes and CacheBytes equally. It needs FS and Logger.
 	Store fragment.Options
+	// Timeout is the age of an unfinished put at which its drive counts as hung.
+	Timeout time.Duration
 	// OnChange receives the groups that may have lost fragments or regained deleted ones. It must not call the Set.
 	OnChange func(groups ...uint32)
 }
@@ -47,6 +50,10 @@ type Set struct {
 	failure  chan error
 	closing  chan struct{}
 	watchers sync.WaitGroup
+	// guards has the current guard of each drive, or is nil for a lone drive.
+	guards           []atomic.Pointer[disk.Guard]
+	isStalled        atomic.Bool
+	stopHangDetector func()
 	// moveLock is shared by changes, and exclusive while fragments are copied, so that no change misses a copy.
 	moveLock *semaphore.Weighted
 
@@ -64,6 +71,7 @@ type drive struct {
 	hasIdentity bool
 	owner       identity  // the contents of that file
 	retryTime   time.Time // of the next attempt to open it
+	isClosing   bool      // its failed store is still open
 }
 
 // Status describes one drive.
@@ -84,17 +92,28 @@ func Open(options Options) (*Set, error) {
 	s := &Set{options: options, failure: make(chan error, 1), closing: make(chan struct{}), moveLock: semaphore.NewWeighted(exclusiveWeight)}
 	s.layout.Store(&layout{})
 	s.drives = make([]drive, driveCount)
+	s.installGuards()
+	ctx, cancel := context.WithCancel(context.Background())
+	var detector, opens sync.WaitGroup
+	detector.Go(func() { s.runHangDetector(ctx) })
+	s.stopHangDetector = func() {
+		cancel()
+		detector.Wait()
+		s.waitForAbandonedOperations()
+	}
 	errs := make([]error, driveCount)
-	var opens sync.WaitGroup
 	for index, directory := range options.Directories {
 		opens.Go(func() {
-			d := &s.drives[index]
-			d.store, d.owner, errs[index] = options.openDirectory(directory)
-			d.directory, d.err, d.hasIdentity = directory, errs[index], d.owner.ClusterID != 0
+			store, owner, err := s.options.openDirectory(directory)
+			errs[index] = err
+			s.updateDrive(index, func(d *drive) {
+				*d = drive{directory: directory, store: store, err: err, hasIdentity: owner.ClusterID != 0, owner: owner}
+			})
 		})
 	}
 	opens.Wait()
 	if !slices.Contains(errs, nil) {
+		s.stopHangDetector()
 		return nil, errors.Join(errs...)
 	}
 	for index, d := range s.drives {
@@ -215,6 +234,7 @@ func (s *Set) Failed() <-chan error { return s.failure }
 
 // Close closes the stores. No CheckDrive may run.
 func (s *Set) Close() (err error) {
+	defer s.stopHangDetector()
 	close(s.closing)
 	s.watchers.Wait()
 	for _, store := range listStores(s.copyDrives()) {

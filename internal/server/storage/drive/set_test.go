@@ -27,7 +27,7 @@ var (
 )
 
 func newOptions(fileSystem vfs.FS, directories ...string) Options {
-	return Options{ServerName: "s0", Directories: directories, OnChange: func(...uint32) {},
+	return Options{ServerName: "s0", Directories: directories, OnChange: func(...uint32) {}, Timeout: 5 * time.Second,
 		Store: fragment.Options{FS: fileSystem, Logger: slog.New(slog.DiscardHandler), SegmentSize: 64 << 10, CacheBytes: 1 << 20}}
 }
 

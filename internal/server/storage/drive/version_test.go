@@ -2,6 +2,7 @@ package drive
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,7 @@ import (
 )
 
 func TestNewerDirectoryIsRefused(t *testing.T) {
-	options := Options{Directories: []string{"/"}}
+	options := Options{Directories: []string{"/"}, Timeout: time.Second}
 	options.Store.FS = vfs.NewMem()
 	require.NoError(t, disk.WriteFile(options.Store.FS, "/", identityFileName, []byte(`{"version": 2}`)))
 	_, err := Open(options)

@@ -23,6 +23,11 @@ func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserv
 		done(err)
 		return
 	}
+	cohort, reply := s.stalls.beginPut(), done
+	done = func(err error) {
+		cohort.finishPut()
+		reply(err)
+	}
 	if useReserve {
 		// The caller's buffer is valid only during this call.
 		sealedBlocks = slices.Clone(sealedBlocks)

@@ -33,7 +33,7 @@ func (s *Store) failIndex(err error) {
 // invalid OPTIONS file. So everything but a failed system call counts. A needless rebuild costs only time.
 func isIndexDamage(err error) bool {
 	_, isSystemError := errors.AsType[syscall.Errno](err)
-	return !isSystemError || errors.Is(err, fs.ErrNotExist)
+	return !isSystemError && !errors.Is(err, disk.ErrAbandoned) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) recordCorruption() {

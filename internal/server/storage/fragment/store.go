@@ -85,6 +85,7 @@ type Store struct {
 	corruptionOnce sync.Once
 
 	hashSeed maphash.Seed
+	stalls   stallDetector
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
@@ -143,6 +144,7 @@ func Open(options Options) (*Store, error) {
 		counters:              newCounters(),
 		filters:               map[uint32]*groupFilters{},
 	}
+	s.stalls.initialize()
 	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.options.FS = disk.NewDescriptorRetryingFS(s.ctx, options.FS)

@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/storage"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -43,10 +42,8 @@ func TestHungDriveLeavesItsServerUp(t *testing.T) {
 		defer cancel()
 		info, err := f.administrator.RefreshCluster(ctx)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "known30", func(t require.TestingT) {
-			for _, server := range info.Placement.Servers {
-				require.False(t, server.Down, server.Name)
-			}
-		})
+		for _, server := range info.Placement.Servers {
+			require.False(t, server.Down, server.Name)
+		}
 	})
 }
