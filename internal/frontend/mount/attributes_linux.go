@@ -121,6 +121,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if isAnnounced {
 			n.kernel.takeAnnouncement(in.Pid) // A truncate asks twice.
 		}
+		if isTruncate { // The hold outlasts finishSetAttr, so that each later READ finds the reply's size recorded.
+			defer n.holdReadsDuringTruncate()()
+		}
 		defer func() {
 			if err == nil && out.IsRegular() {
 				f.finishSetAttr(n, origin, &out.Attr, isTruncate)
@@ -175,7 +178,6 @@ func (f *fileSystem) truncate(ctx context.Context, n *node, in *fuse.SetAttrIn, 
 	if isRollback, err := f.isWriteRollback(ctx, n, in, isAnnounced); isRollback {
 		return err
 	}
-	defer n.holdReadsDuringTruncate()()
 	origin := buffered.Origin{LockScope: newLockScope(n, in.Pid), ClearsSetID: in.Valid&fuse.FATTR_KILL_SUIDGID != 0}
 	if handle, ok := in.GetFh(); ok {
 		return f.handles.get(handle).file.Apply(ctx, origin, content.NewTruncate(int64(in.Size)))

@@ -6,9 +6,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -115,6 +113,15 @@ func TestStoreIntoAppendedBytes(t *testing.T) {
 		require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ|unix.PROT_WRITE))
 		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
 	})
+	// The mount has not seen that the reply to chmod was applied, so it must find that out instead of refusing the new page.
+	root.runCase("NewPageAfterAttributeChange", func(f *fixture) {
+		file, mapping, readOnly := f.mapTwiceOnB()
+		require.NoError(f, exec.Command("chmod", "600", f.onB("file")).Run())
+		f.appendPageOnA(file)
+		require.NoError(f, checkLoad(readOnly, pageSize, 'r'))
+		require.NoError(f, storeAndSync(mapping, pageSize, "R"))
+		require.Equal(f, "Record", readFile(f.T, f.onA("file"))[pageSize:])
+	})
 	for name, refreshSize := range map[string]func(*os.File, []byte) error{
 		"AfterLock":  func(file *os.File, _ []byte) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX) },
 		"AfterStat":  func(file *os.File, _ []byte) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) },
@@ -126,67 +133,4 @@ func TestStoreIntoAppendedBytes(t *testing.T) {
 			f.requireContents("file", "header,Record")
 		})
 	}
-}
-
-// The thread of fchmod gets its reply, and then no CPU for seconds. The test is not
-// parallel, because that thread can delay this process's garbage collection.
-func TestStoreBesideStalledAttributeChange(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	if os.Geteuid() != 0 {
-		t.Skip("the mount may not trace this process")
-	}
-	cluster := startCluster(t)
-	mountB := startMount(t, cluster)
-	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: mountB.path}
-	file, mapping := f.mapOnB("header,", 4096)
-	descriptor, appender := int(file.Fd()), f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND)
-	cpuSet := startBusyLoops(t, 4*time.Second)
-
-	require.NoError(t, mountB.command.Process.Signal(syscall.SIGSTOP))
-	threadIDs, changeResult := make(chan int), make(chan error, 1)
-	go func() {
-		runtime.LockOSThread() // The thread ends with the goroutine.
-		threadIDs <- unix.Gettid()
-		changeResult <- unix.Fchmod(descriptor, 0o600)
-	}()
-	threadID := <-threadIDs
-	time.Sleep(100 * time.Millisecond)
-	err := errors.Join(unix.SchedSetaffinity(threadID, cpuSet), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
-	require.NoError(t, errors.Join(err, mountB.command.Process.Signal(syscall.SIGCONT)))
-	waitUntil(t, "the mode has changed", func() bool { return f.statPath(f.onA("file")).Mode&0o777 == 0o600 })
-	time.Sleep(50 * time.Millisecond)
-
-	f.writeString(appender, "record")
-	var status unix.Stat_t
-	require.NoError(t, unix.Fstat(descriptor, &status))
-	require.EqualValues(t, 13, status.Size)
-	expected := "header,Record"
-	if catchFault(func() error { mapping[7] = 'R'; return nil }) != nil {
-		expected = "header,record"
-	}
-	require.NoError(t, <-changeResult)
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	require.Equal(t, expected, readFile(t, f.onA("file")))
-}
-
-// startBusyLoops occupies one CPU for duration, and returns it. With fewer loops, the scheduler would soon run an idle thread.
-func startBusyLoops(t *testing.T, duration time.Duration) *unix.CPUSet {
-	const loopCount = 16
-	var allowed, selected unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	for index := 0; selected.Count() == 0; index++ {
-		if allowed.IsSet(index) {
-			selected.Set(index)
-		}
-	}
-	for range loopCount {
-		loop := exec.Command("sh", "-c", "while :; do :; done")
-		loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		require.NoError(t, loop.Start())
-		stop := func() { _ = loop.Process.Kill() }
-		time.AfterFunc(duration, stop)
-		t.Cleanup(func() { stop(); _ = loop.Wait() })
-		require.NoError(t, unix.SchedSetaffinity(loop.Process.Pid, &selected))
-	}
-	return &selected
 }

@@ -39,6 +39,14 @@ func (r *pageRead) isReadAhead() bool { return r.end-r.start > uint64(os.Getpage
 // errDeferredReadAhead makes the kernel read the faulting page alone.
 const errDeferredReadAhead = errnoError(syscall.EAGAIN)
 
+// refuseLastPage returns the error of a READ whose last page may not be cached, for the reason err.
+func (r *pageRead) refuseLastPage(err error) error {
+	if r.isReadAhead() {
+		return errDeferredReadAhead
+	}
+	return err
+}
+
 func isClosed(signal <-chan struct{}) bool {
 	select {
 	case <-signal:
@@ -93,8 +101,7 @@ type pageGate struct {
 
 // addRead precedes every wait of a READ.
 func (g *pageGate) addRead(in *fuse.ReadIn) *pageRead {
-	pageMask := uint64(os.Getpagesize() - 1)
-	read := &pageRead{start: in.Offset &^ pageMask, end: (in.Offset + uint64(in.Size) + pageMask) &^ pageMask}
+	read := &pageRead{start: in.Offset &^ uint64(os.Getpagesize()-1), end: roundUpToPage(in.Offset + uint64(in.Size))}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	index, _ := slices.BinarySearchFunc(g.pendingReads, read, func(a, b *pageRead) int { return cmp.Compare(a.start, b.start) })

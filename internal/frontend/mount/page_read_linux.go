@@ -4,11 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/content"
 )
+
+const (
+	// setAttrTimeout bounds the wait of a READ for another thread to apply its reply to SETATTR.
+	setAttrTimeout = time.Second
+	// errPagePastEnd refuses a page that has no byte of the file. SIGBUS is the correct result of that fault, so it is not logged.
+	errPagePastEnd = errnoError(syscall.ENXIO)
+)
+
+func roundUpToPage(size uint64) uint64 {
+	pageMask := uint64(os.Getpagesize() - 1)
+	return (size + pageMask) &^ pageMask
+}
 
 // readPages reads for the page cache. The kernel fills
 // a short read with zeros, and returns those below its own size as data.
@@ -45,9 +61,19 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 			}
 		}
 		err = retryOutdatedSize(maxAttempts, fetch)
-		// A truncate or a raise that waits for the pages of this READ keeps the size from being lowered. An error would be SIGBUS.
+		// A truncate or a raise that waits for the pages of this READ keeps the size from being lowered.
+		// The kernel then takes zeros for data, which is correct only within the last page.
 		if isSizeTooLarge = !read.isSplice && (errors.Is(err, errSizeDropped) || errors.Is(err, errOutdatedSize)); err != nil && !isSizeTooLarge {
 			return err
+		}
+		end := in.Offset + uint64(byteCount)
+		if isSizeTooLarge && roundUpToPage(end) < read.end {
+			return read.refuseLastPage(errPagePastEnd)
+		}
+		if pages != nil && byteCount > 0 {
+			if err := f.waitForStableSize(ctx, file, read, end); err != nil {
+				return err
+			}
 		}
 		return f.volume.CheckLocks(ctx, file.id)
 	})
@@ -56,10 +82,33 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 	}
 	if err == nil && isSizeTooLarge {
 		f.dropReports(file) // Otherwise the short reply could lower the size without a record.
-		// This drops the pages with zeros past the end as soon as the reply has unlocked them.
+		// This drops the last page as soon as the reply has unlocked it.
 		go f.kernel.InodeNotify(file.nodeID, int64(in.Offset)+int64(byteCount), int64(len(buffer)-byteCount))
 	}
 	return byteCount, err
+}
+
+// waitForStableSize returns nil once no recorded reply can lower the kernel's size below the page that ends at or after end.
+// The kernel would remove that page with its stores, and without a writeback that could fail. All mappings of a file
+// share its pages, so this precedes every READ of a file that is open with O_RDWR.
+func (f *fileSystem) waitForStableSize(ctx context.Context, file *node, read *pageRead, end uint64) error {
+	requiredSize := roundUpToPage(end) - uint64(os.Getpagesize()) + 1
+	for deadline := time.Now().Add(setAttrTimeout); file.kernel.getMinimumSize() < requiredSize; {
+		kernelSize := f.limitToKernelSize(ctx, file, end)
+		minimumSize := file.kernel.getMinimumSize()
+		if minimumSize >= requiredSize {
+			break
+		}
+		go f.correctStaleSize(file) // It gets the inode's lock once the earlier reply has been applied.
+		// The thread that has lowered the size waits for this page.
+		if kernelSize < requiredSize || read.isReadAhead() || time.Now().After(deadline) {
+			return read.refuseLastPage(fmt.Errorf("the page at offset %d is past size %d, which a concurrent SETATTR gives the kernel; open or lock the file first", requiredSize-1, minimumSize))
+		}
+		if err := periodic.Sleep(ctx, 4*probePollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prepareStores precedes the fetch of pages that a mapping may store into. It returns a state from before that fetch.
@@ -125,7 +174,7 @@ func (f *fileSystem) recordBaselines(ctx context.Context, file *node, read *page
 	return nil
 }
 
-// correctStaleSize follows a refused READ, which mlock and MAP_POPULATE repeat without limit. It waits for that READ's pages.
+// correctStaleSize serves a READ that the kernel's size prevents, which mlock and MAP_POPULATE repeat without limit. It waits for that READ's pages.
 func (f *fileSystem) correctStaleSize(file *node) {
 	if !file.isCorrectingSize.Swap(true) {
 		defer file.isCorrectingSize.Store(false)

@@ -25,6 +25,9 @@ func (f *fileSystem) recordCapabilityQuery(header *fuse.InHeader, bufferSize int
 		n.kernel.takeAnnouncement(header.Pid)
 		return false
 	}
+	if _, isReset := f.prober.resettingThreads.Load(header.Pid); isReset {
+		n.kernel.recordExclusiveLock() // chown asks under the lock. prepareTruncate waits for the READs in waitForStableSize.
+	}
 	if f.cache.isTruncatingCachedFile(n, header.Pid) {
 		n.kernel.recordAnnouncement(header.Pid)
 		return true // RemoveXAttr calls prepareTruncate. Here the caller can still have to wait for the inode's lock.

@@ -1,0 +1,135 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+)
+
+// The tests of this file are not parallel, because their stalled thread can delay this process's garbage collection.
+
+var pageSize = os.Getpagesize()
+
+// The reply to fchmod has the size from before the append, and removes the new page when it is applied.
+func TestStoreBesideStalledAttributeChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	for name, cachePage := range map[string]func(f *fixture, file *os.File, readOnly []byte){
+		"WithoutLoad": func(*fixture, *os.File, []byte) {},
+		"AfterReadOnlyLoad": func(f *fixture, _ *os.File, readOnly []byte) {
+			if err := checkLoad(readOnly, pageSize, 'r'); !errors.Is(err, errBus) {
+				require.NoError(f, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			file, mapping, readOnly := f.mapTwiceOnB()
+			descriptor := int(file.Fd())
+			result := f.stallAfterReply(func() error { return unix.Fchmod(descriptor, 0o600) },
+				func() bool { return f.statPath(f.onA("file")).Mode&0o777 == 0o600 })
+			f.appendPageOnA(file)
+			cachePage(f, file, readOnly)
+			expected := "Record"
+			if catchFault(func() error { mapping[pageSize] = 'R'; return nil }) != nil {
+				expected = "record"
+			}
+			require.NoError(t, <-result)
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			require.Equal(t, expected, readFile(t, f.onA("file"))[pageSize:])
+		})
+	}
+}
+
+// Until it applies the reply to a truncate, the kernel keeps the old size and drops every other one.
+func TestLoadPastEndBesideStalledTruncate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	f := newFixture(t)
+	file, mapping := f.mapReadOnlyOnB(repeatByte('s', 3*pageSize), 3*pageSize)
+	descriptor := int(file.Fd())
+	result := f.stallAfterReply(func() error { return unix.Ftruncate(descriptor, 100) },
+		func() bool { return f.statPath(f.onA("file")).Size == 100 })
+	require.NoError(t, errors.Join(checkLoad(mapping, 99, 's'), checkLoad(mapping, 100, 0)))
+	require.ErrorIs(t, checkLoad(mapping, pageSize, 's'), errBus)
+	require.NoError(t, <-result)
+}
+
+// mapTwiceOnB creates a file of one page, and maps two pages of it through a writable and a read-only descriptor.
+func (f *fixture) mapTwiceOnB() (file *os.File, writable, readOnly []byte) {
+	file, writable = f.mapOnB(repeatByte('.', pageSize), 2*pageSize)
+	readOnly, err := unix.Mmap(int(f.openFile(f.onB("file"), os.O_RDONLY).Fd()), 0, 2*pageSize, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(f, err)
+	f.Cleanup(func() { require.NoError(f, unix.Munmap(readOnly)) })
+	return file, writable, readOnly
+}
+
+// appendPageOnA appends "record" to the file of mapTwiceOnB, and raises the size in the kernel's inode of fileOnB.
+func (f *fixture) appendPageOnA(fileOnB *os.File) {
+	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
+	var status unix.Stat_t
+	require.NoError(f, unix.Fstat(int(fileOnB.Fd()), &status))
+	require.EqualValues(f, pageSize+len("record"), status.Size)
+}
+
+// checkLoad returns errBus, or an error unless the byte at offset is expected.
+func checkLoad(mapping []byte, offset int, expected byte) error {
+	return catchFault(func() error {
+		if actual := mapping[offset]; actual != expected {
+			return fmt.Errorf("loaded %q at offset %d, expected %q", actual, offset, expected)
+		}
+		return nil
+	})
+}
+
+// stallAfterReply runs call in a thread that gets no CPU for seconds once it waits for the cluster. It returns when isCommitted holds.
+func (f *fixture) stallAfterReply(call func() error, isCommitted func() bool) <-chan error {
+	cpuSet := startBusyLoops(f.T, 4*time.Second)
+	resume := f.pauseNodes(f.cluster.MetaNodes())
+	threadIDs, result := make(chan int), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		threadIDs <- unix.Gettid()
+		result <- call()
+	}()
+	threadID := <-threadIDs
+	time.Sleep(100 * time.Millisecond)
+	err := errors.Join(unix.SchedSetaffinity(threadID, cpuSet), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
+	resume()
+	require.NoError(f, err)
+	waitUntil(f.T, "the change is committed", isCommitted)
+	time.Sleep(50 * time.Millisecond)
+	return result
+}
+
+// startBusyLoops occupies one CPU for duration, and returns it. With fewer loops, the scheduler would soon run an idle thread.
+func startBusyLoops(t *testing.T, duration time.Duration) *unix.CPUSet {
+	const loopCount = 16
+	var allowed, selected unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for index := 0; selected.Count() == 0; index++ {
+		if allowed.IsSet(index) {
+			selected.Set(index)
+		}
+	}
+	for range loopCount {
+		loop := exec.Command("sh", "-c", "while :; do :; done")
+		loop.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		require.NoError(t, loop.Start())
+		stop := func() { _ = loop.Process.Kill() }
+		time.AfterFunc(duration, stop)
+		t.Cleanup(func() { stop(); _ = loop.Wait() })
+		require.NoError(t, unix.SchedSetaffinity(loop.Process.Pid, &selected))
+	}
+	return &selected
+}
