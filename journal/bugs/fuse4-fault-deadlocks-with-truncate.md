@@ -9,7 +9,7 @@ page that the `READ` has locked. Only the limit of 100 probes ended this deadloc
 
 **Fix.** For a mapping, the mount gives up after 10 attempts and replies with the data. Zeros past the end are what a mapping shows in its last page anyway. It evicts those pages as soon as the reply has unlocked them.
 
-**Limit.** Until that eviction, a load from a page past the end gives zeros instead of `SIGBUS`, and a concurrent `sendfile` can copy them, as in [strict3](strict3-known40-sendfile.md).
+**Limit.** Until that eviction, a load from a page past the end gave zeros instead of `SIGBUS`. [Such a page is now refused](../mapping-rules.md#rule-4).
 The `READ` of a `sendfile` still fails with `EIO` after 100 probes, because its zeros would be returned as data.
 
 **Cost.** None. The slowest iteration of the tester's script fell to 0.5 s.

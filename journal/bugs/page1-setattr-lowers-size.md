@@ -38,6 +38,8 @@ it holds a transfer slot that the holder of the lock can need. An untraced read 
 
 ## Still open
 
+This section predates the [mapping rules](../mapping-rules.md), which close it and replace the fixes above.
+
 A store past the kernel's size is dropped if the program has learned of the bytes from the mapping itself, from an untraced read, or from another machine. The kernel does not send
 those bytes, so the mount cannot refuse them. The race with `SETATTR` remains for a read or an untraced `stat` if the other thread stalls for 2 s, and if the mountpoint cannot be probed.
 `TestStoreIntoAppendedBytes/AfterLoad` is expected to fail.
