@@ -85,7 +85,7 @@ Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond any fix. They
 | known33-shared | 1 | Rule 3 | `TestLossOfMappingFencesItsProcess` |
 | doc1 | 1 | LMDB's file is identified by its magic number. | `SharedLockOfFirstByte` |
 | vfs3 | 1 | Its guard is deleted. | `TestCallUnderInodeLockAfterAttributeChange` |
-| known18 | Stores 1, loads 3 | Rule 1. A load: stopped. | `TestPageLeases/StoppedMount` |
+| known18 | Stores 1, loads 3 | Rule 1. A load: stopped. | `TestPageLeases/StoppedMount`, `StoppedMountWithShownValue` |
 | mnt9 | 1, and 3 beside a change of the old parent | The kernel only tries the locks for a dentry's move (`__d_unalias`; not run again). | `ParentOfMovedDirectory`, `WatchOfMovedDirectory` |
 | map1 | 3 | The kernel fills a pinned page after its eviction, and reports no pin. The test loses the data. | `UntracedReadIntoMapping` |
 | known5, ring3 | 3 | `copy_file_range`, `sendfile`, `io_submit`: stopped, with 0. | `TestCallsThatSendNoRequest` |

@@ -99,11 +99,11 @@ func TestStoreIntoAppendedBytes(t *testing.T) {
 		file, mapping := mapAndAppend(f)
 		_, err := file.ReadAt(make([]byte, 6), 7)
 		require.NoError(f, err)
-		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
+		f.requireStoreOrRefusal(mapping, 7, "R")
 	})
 	root.runCase("WithoutCall", func(f *fixture) {
 		_, mapping := mapAndAppend(f)
-		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
+		f.requireStoreOrRefusal(mapping, 7, "R")
 	})
 	root.runCase("AfterReadOnlyLoad", func(f *fixture) {
 		allowLoss(f.T, lostStores)
@@ -111,7 +111,7 @@ func TestStoreIntoAppendedBytes(t *testing.T) {
 		require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ))
 		require.Equal(f, "record", string(mapping[7:13]))
 		require.NoError(f, unix.Mprotect(mapping, unix.PROT_READ|unix.PROT_WRITE))
-		f.requireStoreOrRefusal(mapping, 7, "R", "header,record")
+		f.requireStoreOrRefusal(mapping, 7, "R")
 	})
 	// The mount has not seen that the reply to chmod was applied, so it must find that out instead of refusing the new page.
 	root.runCase("NewPageAfterAttributeChange", func(f *fixture) {

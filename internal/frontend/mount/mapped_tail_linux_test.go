@@ -29,7 +29,7 @@ func TestMappingBesideChangesOfTail(t *testing.T) {
 			cluster := startCluster(t)
 			m := startMount(t, cluster, flags...)
 			f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: m.path}
-			f.runCase("Stores", func(f *fixture) { require.NoError(f, f.storeBesideTruncates(f.onB("file"))) })
+			f.runCase("Stores", func(f *fixture) { testStoresBesideTruncates(f, f.onB("file")) })
 			f.runCase("Loads", testLoadsBesideTruncates)
 			m.waitUntilUnused()
 			require.NoError(t, m.stop())
@@ -39,11 +39,7 @@ func TestMappingBesideChangesOfTail(t *testing.T) {
 			allowLoss(t, lostStores)
 			f.rootB = startMount(t, cluster, flags...).path
 			f.runCase("ZerosAfterExtension", testStoreOfZerosAfterExtension)
-			f.runCase("StoresBesideForeignAppends", func(f *fixture) {
-				if err := f.storeBesideTruncates(f.onA("file")); !isRefusedStore(err) {
-					require.NoError(f, err)
-				}
-			})
+			f.runCase("StoresBesideForeignAppends", func(f *fixture) { testStoresBesideTruncates(f, f.onA("file")) })
 		})
 	}
 }
@@ -73,7 +69,7 @@ func testTruncatesDoNotStall(f *fixture) {
 	allowLoss(f.T, lostStores) // fuse4-stall
 	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
 	var maxDuration time.Duration
-	truncateOnA := newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2)
+	truncateOnA := newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2, false)
 	measureTruncate := func() error {
 		defer func(startTime time.Time) { maxDuration = max(maxDuration, time.Since(startTime)) }(time.Now())
 		return truncateOnA()
@@ -90,7 +86,7 @@ func testTruncatesDoNotStall(f *fixture) {
 		}
 		return unix.Msync(mapping, unix.MS_SYNC)
 	}
-	err := repeatDuringTruncates(file, measureTruncate, f.newTailAppender(f.onA("file")), statFile, func() error {
+	err := repeatDuringTruncates(newTailTruncater(file, 1, true), measureTruncate, f.newTailAppender(f.onA("file")), statFile, func() error {
 		if err := catchFault(store); !isRefusedStore(err) {
 			return err
 		}
@@ -102,8 +98,8 @@ func testTruncatesDoNotStall(f *fixture) {
 	})
 }
 
-// repeatDuringTruncates repeats each step in a goroutine of its own while file is truncated 150 times. A fault is an error.
-func repeatDuringTruncates(file *os.File, steps ...func() error) error {
+// repeatDuringTruncates repeats each step in a goroutine of its own while truncate runs 150 times. A fault is an error.
+func repeatDuringTruncates(truncate func() error, steps ...func() error) error {
 	var isDone atomic.Bool
 	var workers errgroup.Group
 	for _, step := range steps {
@@ -115,21 +111,22 @@ func repeatDuringTruncates(file *os.File, steps ...func() error) error {
 		})
 	}
 	var err error
-	for truncate, count := newTailTruncater(file, 1), 0; err == nil && count < 150; count++ {
+	for count := 0; err == nil && count < 150; count++ {
 		err = truncate()
 	}
 	isDone.Store(true)
 	return errors.Join(err, workers.Wait())
 }
 
-func newTailTruncater(file *os.File, seed uint64) func() error {
+// If mayRefuseStores is set, fsync may report a refused store on the same mount, as the msync of the storing thread does.
+func newTailTruncater(file *os.File, seed uint64, mayRefuseStores bool) func() error {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return func() error {
 		time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
 		if err := file.Truncate(fixedSize + random.Int64N(5000)); err != nil {
 			return err
 		}
-		if err := file.Sync(); !isRefusedStore(err) { // The thread that stores gets that error too.
+		if err := file.Sync(); !mayRefuseStores || !isRefusedStore(err) {
 			return err
 		}
 		return nil
@@ -145,38 +142,53 @@ func (f *fixture) newTailAppender(path string) func() error {
 	}
 }
 
-// storeBesideTruncates increments a counter until a store fails, and requires that the file has each acknowledged increment.
-func (f *fixture) storeBesideTruncates(appenderPath string) error {
-	file, mapping := f.mapOnB(repeatByte(0, fixedSize), fixedSize)
-	counter, expected, acknowledged := mapping[fixedSize-8:], uint64(0), uint64(0)
-	syncCounter := func() error {
-		err := unix.Msync(mapping, unix.MS_SYNC)
+// testStoresBesideTruncates increments a counter. Only a refusal may undo increments, and only those that no msync has acknowledged.
+func testStoresBesideTruncates(f *fixture, appenderPath string) {
+	const offset = fixedSize - 8
+	b := f.newRemappedFile(repeatByte(0, fixedSize), fixedSize, appenderPath != f.onB("file"))
+	truncated := b.file
+	if b.mayRefuse { // A descriptor with O_RDWR would prolong the poisoning.
+		truncated = f.openFile(f.onB("file"), os.O_WRONLY)
+	}
+	var expected, acknowledged uint64
+	var checkedRemapCount int
+	checkCounter := func(actual uint64) error {
+		minimum := expected
+		if b.remapCount != checkedRemapCount {
+			minimum = acknowledged
+		}
+		if actual < minimum || actual > expected {
+			return fmt.Errorf("the counter is %d, expected %d to %d", actual, minimum, expected)
+		}
+		expected, checkedRemapCount = actual, b.remapCount
+		return nil
+	}
+	incrementCounter := func() error {
+		if err := checkCounter(binary.LittleEndian.Uint64(b.mapping[offset:])); err != nil {
+			return err
+		}
+		expected++
+		if binary.LittleEndian.PutUint64(b.mapping[offset:], expected); expected%4 != 0 {
+			return nil
+		}
+		err := b.syncMapping()
 		if err == nil {
 			acknowledged = expected
 		}
 		return err
 	}
-	err := repeatDuringTruncates(file, f.newTailAppender(appenderPath), func() error {
-		if actual := binary.LittleEndian.Uint64(counter); actual != expected {
-			return fmt.Errorf("the counter is %d, expected %d", actual, expected)
-		}
-		expected++
-		if binary.LittleEndian.PutUint64(counter, expected); expected%4 != 0 {
-			return nil
-		}
-		return syncCounter()
-	})
-	if err == nil {
-		err = syncCounter()
-	}
-	stored := binary.LittleEndian.Uint64([]byte(readFile(f.T, f.onA("file")))[fixedSize-8:])
-	require.True(f, acknowledged <= stored && stored <= expected, "the counter is %d, expected %d to %d", stored, acknowledged, expected)
-	return err
+	truncate := newTailTruncater(truncated, 1, b.mayRefuse)
+	require.NoError(f, repeatDuringTruncates(truncate, f.newTailAppender(appenderPath), func() error { return b.useMapping(incrementCounter) }))
+	require.NoError(f, b.useMapping(b.syncMapping))
+	require.NoError(f, checkCounter(binary.LittleEndian.Uint64([]byte(readFile(f.T, f.onA("file")))[offset:])))
+	require.Positive(f, acknowledged)
+	b.requireStoreUnderLock(f, offset, string(binary.LittleEndian.AppendUint64(nil, expected+1)))
 }
 
 func testLoadsBesideTruncates(f *fixture) {
 	file, mapping := f.mapReadOnlyOnB(repeatByte('s', fixedSize), fixedSize)
-	err := repeatDuringTruncates(file, newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2), f.newTailAppender(f.onA("file")), f.newTailAppender(f.onB("file")), func() error {
+	truncateOnA := newTailTruncater(f.openFile(f.onA("file"), os.O_WRONLY), 2, false)
+	err := repeatDuringTruncates(newTailTruncater(file, 1, false), truncateOnA, f.newTailAppender(f.onA("file")), f.newTailAppender(f.onB("file")), func() error {
 		if value := mapping[fixedSize-1]; value != 's' {
 			return fmt.Errorf("loaded %q, expected 's'", value)
 		}
@@ -189,7 +201,7 @@ func testLoadsBesideTruncates(f *fixture) {
 func testStoreOfZerosAfterExtension(f *fixture) {
 	file, mapping := f.mapOnB("header,", 13)
 	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
-	f.requireStoreOrRefusal(mapping, 0, "H", "header,record")
+	f.requireStoreOrRefusal(mapping, 0, "H")
 	require.NoError(f, errors.Join(file.Truncate(13), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
 	mapping[0] = 'H'
 	clear(mapping[7:10])

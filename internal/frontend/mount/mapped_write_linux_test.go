@@ -79,10 +79,10 @@ func storeAndSync(mapping []byte, offset int, data string) error {
 	})
 }
 
-// requireStoreOrRefusal stores data into "file", which has the contents before. The store is either committed, or fails and changes nothing.
-func (f *fixture) requireStoreOrRefusal(mapping []byte, offset int, data, before string) {
+// requireStoreOrRefusal stores data into "file", which has the contents "header,record". The store is either committed, or fails and changes nothing.
+func (f *fixture) requireStoreOrRefusal(mapping []byte, offset int, data string) {
 	f.Helper()
-	expected := []byte(before)
+	expected := []byte("header,record")
 	if err := storeAndSync(mapping, offset, data); !isRefusedStore(err) {
 		require.NoError(f, err)
 		copy(expected[offset:], data)
@@ -197,26 +197,30 @@ func testLargeMapping(f *fixture) {
 // Only another mount's changes may make a store fail.
 func testWritebackRaces(f *fixture, getAppenderPath func(string) string, isTruncated bool) {
 	const roundCount, recordCount = 30, 20
-	allowLoss(f.T, lostStores)
 	var records string
-	b, mapping := f.mapOnB(repeatByte(0, 8), 4096)
+	b := f.newRemappedFile(repeatByte(0, 8), 4096, getAppenderPath("file") != f.onB("file"))
+	if b.mayRefuse {
+		allowLoss(f.T, lostStores)
+	}
 	a := f.openFile(getAppenderPath("file"), os.O_RDWR|os.O_APPEND)
 	var isDone atomic.Bool
 	var counter uint64
 	var workers errgroup.Group
-	statFile := func() error { return unix.Fstat(int(b.Fd()), new(unix.Stat_t)) }
+	statFile := func() error {
+		return b.useDescriptor(func(descriptor int) error { return unix.Fstat(descriptor, new(unix.Stat_t)) })
+	}
+	seekToEnd := func(descriptor int) error { _, err := unix.Seek(descriptor, 0, unix.SEEK_END); return err }
 	for _, step := range []func() error{
 		statFile, statFile,
-		func() error { _, err := unix.Seek(int(b.Fd()), 0, unix.SEEK_END); return err },
-		func() error { return unix.Msync(mapping, unix.MS_SYNC) },
-		func() error { counter++; binary.LittleEndian.PutUint64(mapping, counter); return nil },
+		func() error { return b.useDescriptor(seekToEnd) },
+		func() error { return b.useMapping(b.syncMapping) },
+		func() error {
+			return b.useMapping(func() error { counter++; binary.LittleEndian.PutUint64(b.mapping, counter); return nil })
+		},
 	} {
 		workers.Go(func() (err error) {
 			for err == nil && !isDone.Load() {
-				if err = catchFault(step); isRefusedStore(err) && a.Name() != b.Name() {
-					err = nil
-					time.Sleep(time.Millisecond)
-				}
+				err = step()
 			}
 			return err
 		})
@@ -235,14 +239,13 @@ func testWritebackRaces(f *fixture, getAppenderPath func(string) string, isTrunc
 		require.Equal(f, records, readFile(f.T, a.Name())[8:])
 	}
 	require.NoError(f, stopWorkers())
-	header := string(binary.LittleEndian.AppendUint64(nil, counter))
-	if a.Name() == b.Name() {
-		require.NoError(f, errors.Join(unix.Msync(mapping, unix.MS_SYNC), a.Sync()))
-		f.requireContents("file", header+records)
-		return
+	require.NoError(f, errors.Join(b.useMapping(b.syncMapping), a.Sync()))
+	if b.remapCount == 0 {
+		f.requireContents("file", string(binary.LittleEndian.AppendUint64(nil, counter))+records)
 	}
-	require.NoError(f, unix.Flock(int(b.Fd()), unix.LOCK_EX))
-	f.requireStoreOrRefusal(mapping, 0, header, readFile(f.T, f.onA("file"))[:8]+records)
+	header := string(binary.LittleEndian.AppendUint64(nil, counter+1))
+	b.requireStoreUnderLock(f, 0, header)
+	f.requireContents("file", header+records)
 }
 
 // The mount has neither a copy of the stale page nor a cached block with its contents, so it cannot tell the store from

@@ -34,7 +34,8 @@ func TestPageLeases(t *testing.T) {
 	f.runCase("StoreBeforeTruncate", testStoreBeforeTruncate)
 	f.runCase("StoreBeforeQueuedChange", testStoreBeforeQueuedChange)
 	f.runCase("LocalTruncates", testOverwritesDuringLocalTruncates)
-	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
+	f.runCase("StoppedMount", func(f *fixture) { testMappingOfStoppedMount(f, holder, "store") })
+	f.runCase("StoppedMountWithShownValue", func(f *fixture) { testMappingOfStoppedMount(f, holder, "old") })
 	f.runCase("StoppedMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
 	f.runCase("ReadIntoMapping", func(f *fixture) { require.Zero(f, f.countLostBytesOfRead(f.onB("source"))) })
 	f.runCase("ReadIntoMappingFromOtherMount", func(f *fixture) { require.Zero(f, f.countLostBytesOfRead(f.onA("source"))) })
@@ -50,7 +51,8 @@ func TestPageLeases(t *testing.T) {
 	f.runCase("Outage", testOutageEvictsPages)
 	holder = startMount(t, cluster, "--write-back")
 	f.rootB = holder.path
-	f.runCase("StoppedWriteBackMount", func(f *fixture) { testMappingOfStoppedMount(f, holder) })
+	f.runCase("StoppedWriteBackMount", func(f *fixture) { testMappingOfStoppedMount(f, holder, "store") })
+	f.runCase("StoppedWriteBackMountWithShownValue", func(f *fixture) { testMappingOfStoppedMount(f, holder, "old") })
 	f.runCase("StoppedWriteBackMountWithoutCopy", func(f *fixture) { testStaleStoreWithoutCopy(f, holder) })
 }
 
@@ -219,13 +221,13 @@ func (f *fixture) changeWhileStopped(mount *mountProcess, mapping []byte, loadPa
 	})
 }
 
-// Nothing can evict the page meanwhile, so the store goes into outdated contents.
-func testMappingOfStoppedMount(f *fixture, holder *mountProcess) {
+// Nothing can evict the page meanwhile, so the store goes into outdated contents. It is refused even if those equal data.
+func testMappingOfStoppedMount(f *fixture, holder *mountProcess, data string) {
 	allowLoss(f.T, lostStores)
 	_, mapping := f.mapResidentOnB("old contents")
 	f.changeWhileStopped(holder, mapping, func() { require.Equal(f, "old contents", string(mapping)) }, func() {
 		f.writeFile(f.onA("file"), "NEW CONTENTS")
-		copy(mapping, "store")
+		copy(mapping, data)
 	})
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
 	waitUntil(f.T, "the mapping gives SIGBUS", func() bool { return <-startLoad(mapping, 0) == "" })
