@@ -105,7 +105,7 @@ func (s *Server) replaceBlock(ctx context.Context, block fragment.Range, local, 
 	if err := s.store.MarkDamaged(block); err != nil {
 		return err
 	}
-	return s.storeCopy(block, majority)
+	return s.storeCopy(ctx, block, majority)
 }
 
 // getQuarantineDirectory returns the directory for newly displaced blocks.

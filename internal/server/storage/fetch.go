@@ -119,7 +119,7 @@ func (s *Server) fetchRange(ctx context.Context, r fragment.Range, formerHolders
 			if err := s.fetchRate.WaitN(ctx, len(sealedBlocks)); err != nil {
 				return err
 			}
-			return s.storeCopy(r, sealedBlocks)
+			return s.storeCopy(ctx, r, sealedBlocks)
 		case errors.Is(err, errcode.DataMissing) || errors.Is(err, errcode.Corrupt):
 			answerCount++
 		case ctx.Err() != nil:
@@ -160,9 +160,19 @@ func (s *Server) readPeer(ctx context.Context, peer *wire.StorageServer, r fragm
 }
 
 // storeCopy durably stores committed blocks. They stay unconfirmed until resolveOrphans sees them,
-// because the feed may have deleted the range while it was being fetched.
-func (s *Server) storeCopy(r fragment.Range, sealedBlocks []byte) error {
+// because the feed may have deleted the range while it was being fetched. If garbage holds the space
+// that they need, it waits for that space, and gets it before new puts do.
+func (s *Server) storeCopy(ctx context.Context, r fragment.Range, sealedBlocks []byte) error {
 	done := make(chan error, 1)
-	s.store.Put(r, fragment.Operation{}, sealedBlocks, false, func(err error) { done <- err })
-	return <-done
+	for deadline := time.Now().Add(maxSpaceWait); ; {
+		s.store.Put(r, fragment.Operation{}, sealedBlocks, false, func(err error) { done <- err })
+		err := <-done
+		if !s.isShortageTemporary(err) || time.Now().After(deadline) {
+			return err
+		}
+		s.repairPriority.extend()
+		if periodic.Sleep(ctx, spaceRetryDelay) != nil {
+			return err
+		}
+	}
 }

@@ -115,7 +115,7 @@ func TestNewClusterDeletesNothingOfOldOne(t *testing.T) {
 	runCluster(t, 3, configure, func(c *testCluster) {
 		file := c.createFile(0)
 		put := c.newPut(file, 0, 1)
-		require.NoError(c, c.servers["s0"].storeCopy(c.parseRange("s0", put.Range), put.SealedBlocks))
+		require.NoError(c, c.servers["s0"].storeCopy(c.newContext(), c.parseRange("s0", put.Range), put.SealedBlocks))
 		time.Sleep(thirdCopyDelay) // The file's block may not have reached s0 yet.
 		require.EqualValues(c, 2*format.SealedBlockSize, c.servers["s0"].store.GetStats().LiveBytes)
 		require.NoError(c, c.metaServer.Close())

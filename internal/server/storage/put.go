@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -100,6 +99,9 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 	if err == nil && current.roles[r.Group] != roleServing {
 		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
 	}
+	if err == nil && !request.UseReserve && s.repairPriority.isActive() {
+		err = errcode.New(errcode.Overloaded, "storage server %q gives its free space to missing copies first", s.config.Name)
+	}
 	if err != nil {
 		reply(nil, err)
 		return
@@ -111,22 +113,4 @@ func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply f
 		s.activePuts.Add(-1)
 		reply(&wire.PutResponse{Incarnation: s.incarnation}, s.convertShortage(err))
 	})
-}
-
-// convertShortage replaces NoSpace by Overloaded, which clients retry with backoff, if compaction and the delayed
-// deletions will make room for the put, or an eviction from the trash may.
-func (s *Server) convertShortage(err error) error {
-	shortage, ok := errors.AsType[*fragment.InsufficientSpaceError](err)
-	if !ok {
-		return err
-	}
-	if shortage.MissingBytes <= s.deletions.byteCount.Load() {
-		return errcode.New(errcode.Overloaded, "storage server %q has no space until it has freed its garbage", s.config.Name)
-	}
-	if s.hasTrash.Load() {
-		s.awaitsTrashEviction.Store(true)
-		return errcode.New(errcode.Overloaded, "storage server %q has no space until files are evicted from the trash", s.config.Name)
-	}
-	s.hasRefusedPut.Store(true)
-	return err
 }

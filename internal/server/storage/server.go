@@ -87,12 +87,13 @@ type Server struct {
 	// hasTrash and awaitsTrashEviction are the fields of the last heartbeat's response and of the next heartbeat.
 	hasTrash, awaitsTrashEviction atomic.Bool
 
-	activePuts    atomic.Int64
-	deferredBytes *semaphore.Weighted
-	readBytes     *semaphore.Weighted
-	fetchBytes    *semaphore.Weighted
-	fetchRate     *rate.Limiter
-	damageLock    *semaphore.Weighted
+	repairPriority repairPriority
+	activePuts     atomic.Int64
+	deferredBytes  *semaphore.Weighted
+	readBytes      *semaphore.Weighted
+	fetchBytes     *semaphore.Weighted
+	fetchRate      *rate.Limiter
+	damageLock     *semaphore.Weighted
 
 	recoveryNumberLock *semaphore.Weighted
 	// metaNamesByDrive has what recordMetaNames has written. recoveryNumberLock guards it.

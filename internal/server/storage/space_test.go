@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -48,5 +49,34 @@ func TestWritersWaitForGarbageAndFailOnlyWhenLiveDataFillsDisk(t *testing.T) {
 				return
 			}
 		}
+	})
+}
+
+func TestMissingCopyGetsFreedSpaceBeforeNewPuts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const writeBlocks = 64
+	runCluster(t, 3, func(c *testCluster) { c.storageConfig.CapacityBytes, c.storageConfig.SegmentSize = 8<<20, 0 }, func(c *testCluster) {
+		file, server := c.createFile(0), c.servers["s0"]
+		// Overwrites fill every server with blocks that await their deletion.
+		for {
+			put := c.newPut(file, 0, writeBlocks)
+			if err := errors.Join(c.sendPut(put, "s0"), c.sendPut(put, "s1"), c.sendPut(put, "s2")); err != nil {
+				require.ErrorIs(c, err, errcode.Overloaded)
+				break
+			}
+			require.NoError(c, c.commitPut(put))
+		}
+		missing := c.newPut(file, writeBlocks, writeBlocks)
+		missing.UseReserve = true
+		c.putOn(missing, "s1", "s2")
+		require.NoError(c, c.commitPut(missing))
+		time.Sleep(2 * time.Second)
+
+		for deadline := time.Now().Add(time.Minute); c.sendPut(c.newPut(file, 0, writeBlocks), "s0") != nil; time.Sleep(time.Millisecond) {
+			require.True(c, time.Now().Before(deadline), "s0 accepts no put")
+		}
+		info, err := server.store.GetInfo(c.parseRange("s0", missing.Range).Key())
+		require.NoError(c, err)
+		require.Equal(c, writeBlocks, info.Live.Count())
 	})
 }
