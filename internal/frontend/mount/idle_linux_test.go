@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,9 +9,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -33,4 +37,26 @@ func TestIdleMountPrunesOnlyUnusedInodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "open", string(contents))
 	require.Equal(t, unused, readFile(t, f.onA("unused")))
+}
+
+func TestIdleMountWithMappingSendsLittle(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const intervalSeconds, maxBytesPerSecond = 10, 100
+	cluster := startCluster(t)
+	m := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootA: m.path}
+	f.writeFile(f.onA("file"), "contents")
+	require.NoError(t, unix.Mlock(f.mapShared(f.openFile(f.onA("file"), os.O_RDWR), 1))) // Unlike a load, this waits in a system call.
+	getWrittenByteCount := func() (writtenCount int) {
+		counters := readFile(t, fmt.Sprintf("/proc/%d/io", m.command.Process.Pid))
+		_, err := fmt.Sscanf(counters, "rchar: %d\nwchar: %d", new(int), &writtenCount)
+		require.NoError(t, err)
+		return writtenCount
+	}
+	time.Sleep(intervalSeconds * time.Second) // Read leases end after 6 s without use.
+	initialCount := getWrittenByteCount()
+	time.Sleep(intervalSeconds * time.Second)
+	byteCount := getWrittenByteCount() - initialCount
+	knownbug.ExpectIntermittentFailure(t, "map2", func(t require.TestingT) { require.Less(t, byteCount, intervalSeconds*maxBytesPerSecond) })
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -170,4 +171,30 @@ func TestStoresUnderALostLockDoNotFollowItsRelease(t *testing.T) {
 	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
 	_ = unix.Msync(mapping, unix.MS_SYNC) // The close of a forked process can have received the error.
 	f.requireContents("data", "kept")
+}
+
+// The test is not parallel, because this process would adopt the orphans of other tests.
+func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	f := newLockLossFixture(t)
+	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	t.Cleanup(func() { require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)) })
+	// The orphan lacks the descriptor. The holder lives until the orphan closes the pipe to cat.
+	_, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
+	require.Equal(t, "allowed", write())
+	f.takeLockOnB()
+	require.Equal(t, "fenced", write())
+}
+
+func TestLostLockOfExitedHolderFencesNoOlderProcess(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	f := newLockLossFixture(t)
+	_, writeAsOlderProcess := f.startWriter(writerScript)
+	time.Sleep(20 * time.Millisecond) // Start times are in ticks of 10 ms.
+	holder, _ := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (` + writerScript + `) <&8 &`)
+	require.NoError(t, holder.Wait())
+	f.takeLockOnB()
+	result := writeAsOlderProcess()
+	knownbug.ExpectFailure(t, "doc2", func(t require.TestingT) { require.Equal(t, "allowed", result) })
 }

@@ -15,19 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
-// The test is not parallel, because this process would adopt the orphans of other tests.
-func TestLostLockFencesAnOrphanOfASubreaper(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	f := newLockLossFixture(t)
-	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
-	t.Cleanup(func() { require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)) })
-	// The orphan lacks the descriptor. The holder lives until the orphan closes the pipe to cat.
-	_, write := f.startWriter(`exec 9>>"$0/lock" 8<&0; flock 9; (parent=$BASHPID; bash -c 'while [ -e /proc/$1 ]; do sleep 0.01; done; ` + writerScript + `' "$0" "$parent" <&8 9>&- &) | cat`)
-	require.Equal(t, "allowed", write())
-	f.takeLockOnB()
-	require.Equal(t, "fenced", write())
-}
-
 func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
