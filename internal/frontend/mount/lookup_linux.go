@@ -90,7 +90,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if info.Mode.IsRegular() {
 			f.fileLookups.Add(header.Pid, lookupResult{key, info.ID, info.ChangeIndex})
 		}
-		needsAlias, err := f.recordLookup(header.Pid, key, info)
+		needsAlias, err := f.recordLookup(ctx, header.Pid, key, info)
 		if info.Mode.IsDir() && !needsAlias && err == nil {
 			f.prepareDirectoryMove(header.Pid, parent, info.ID)
 		}

@@ -81,7 +81,7 @@ type lookupResult struct {
 // recordLookup records that a thread has found info under key. It reports whether that may be the target
 // of a rename whose source is a former name of the same inode. The kernel would answer RENAME_NOREPLACE with EEXIST
 // even for an alias, so errStaleName makes it repeat that call.
-func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.Info) (needsAlias bool, err error) {
+func (f *fileSystem) recordLookup(ctx context.Context, threadID uint32, key entryKey, info namespace.Info) (needsAlias bool, err error) {
 	pair, _ := f.lookups.Peek(threadID)
 	isRepeated := pair.last.key == key
 	if !isRepeated {
@@ -102,6 +102,11 @@ func (f *fileSystem) recordLookup(threadID uint32, key entryKey, info namespace.
 	if isUnknown || isTraced && call.IsExclusiveRename(pair.previous.key.name, key.name) {
 		if !isRepeated && f.nodes.mayRevalidate(key) { // A revalidation hides an error, and is followed by another LOOKUP.
 			return true, nil
+		}
+		if attempt, _ := f.moves.Peek(threadID); attempt.isRetried { // The kernel would return a second errStaleName to the program.
+			if _, err := f.volume.Lookup(ctx, pair.previous.key.parent, pair.previous.key.name); err == nil {
+				return true, nil // Both names exist, as after an exchange, so EEXIST is right too.
+			}
 		}
 		f.lookups.Remove(threadID)
 		f.moves.Add(threadID, moveAttempt{isRetried: true})
