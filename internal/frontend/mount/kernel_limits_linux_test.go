@@ -14,6 +14,7 @@ import (
 func TestCallsThatSendNoRequest(t *testing.T) {
 	cluster := startCluster(t)
 	stopped := startMount(t, cluster)
+	stopped.findWatchdog(t) // Until then, a thread that awaits the mount's own reply to a probe could not stop.
 	root := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: stopped.path}
 	root.runCase("FlockOfDirectory", func(f *fixture) {
 		require.NoError(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)))

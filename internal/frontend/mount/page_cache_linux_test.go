@@ -230,7 +230,8 @@ func TestUnrefusedSendfileZeroesOnlyTruncatedBytes(t *testing.T) {
 				if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
 					return err
 				}
-				if err == nil && (!strings.HasPrefix(string(copied), "header") || strings.Trim(string(copied[6:]), "x\x00") != "") {
+				tail, hasHeader := strings.CutPrefix(string(copied), "header")
+				if (err == nil || len(copied) > 0) && (!hasHeader || strings.Trim(tail, "x\x00") != "") {
 					hasWrongBytes.Store(true)
 				}
 			}
@@ -241,7 +242,7 @@ func TestUnrefusedSendfileZeroesOnlyTruncatedBytes(t *testing.T) {
 	require.False(t, hasWrongBytes.Load(), "as on ext4, only bytes past the truncate's length may be zeros")
 }
 
-// copyWithSendfile returns what one sendfile copies.
+// copyWithSendfile returns what one sendfile copies, even if it fails.
 func copyWithSendfile(sourcePath, destinationPath string) ([]byte, error) {
 	source, err := os.Open(sourcePath)
 	if err != nil {
@@ -253,8 +254,7 @@ func copyWithSendfile(sourcePath, destinationPath string) ([]byte, error) {
 		return nil, err
 	}
 	defer destination.Close()
-	if _, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20); err != nil {
-		return nil, err
-	}
-	return os.ReadFile(destinationPath)
+	_, sendErr := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, 1<<20)
+	copied, err := os.ReadFile(destinationPath)
+	return copied, errors.Join(sendErr, err)
 }

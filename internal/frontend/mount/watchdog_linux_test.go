@@ -34,14 +34,20 @@ func TestWatchdogEvictsPages(t *testing.T) {
 }
 
 // findWatchdog returns the ID of the mount's child. It starts no process, which would close its copies of the test's descriptors.
+// findWatchdog waits for the watchdog, whose start is the last step of the mount's.
 func (m *mountProcess) findWatchdog(t *testing.T) (processID int) {
+	waitUntil(t, "the watchdog has started", func() bool { processID = m.findChild(t); return processID > 0 })
+	return processID
+}
+
+// findChild returns 0 if the mount has no child process.
+func (m *mountProcess) findChild(t *testing.T) (processID int) {
 	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.command.Process.Pid))
 	require.NoError(t, err)
 	for _, path := range paths {
 		children, _ := os.ReadFile(path) // The thread may have exited.
 		_, _ = fmt.Sscan(string(children), &processID)
 	}
-	require.Positive(t, processID)
 	return processID
 }
 
