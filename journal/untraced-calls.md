@@ -27,11 +27,32 @@ The probe now measures with and without `O_DIRECT`. Where the offset is not adva
 A request is traced only if the call's descriptor has the file's inode number and its range matches. For an append only the size can be compared, and for a copy only the first offset.
 So an `io_uring` write that starts while its thread returns from an append to the same file, with a fitting size, is still taken for that append. That was not provoked.
 
+## Calls of several requests
+
+A review found two results that the rule above allows and ext4 does not. A 4 MiB `io_uring` append beside another mount's append left a prefix in 10 of 30 rounds. The third release
+refused an `O_APPEND` request of over 992 KiB, and that refusal is back: 30 of 30 get `EMSGSIZE`. And a 4 MiB `io_uring` write mixed with a `pwrite` on the same mount in 24 of 40 rounds,
+because `FOPEN_PARALLEL_DIRECT_WRITES` lets both share the inode's lock. On ext4 it was 0 of 120, and 4 of 80 with `O_DIRECT`.
+
+| Option | Result |
+| --- | --- |
+| Set that flag only with `O_DIRECT` (reasoned) | It is exact, but serializes all other overwrites of a file: [14 instead of 231 per second](mount-data-path.md#parallel-writes-to-one-file) for 16 jobs at 30 ms. A writer behind a stalled one could not be killed. |
+| Omit the flag for users of `io_uring` (reasoned) | A ring can be created after the open. |
+| Refuse the next request after an overlapping write (reasoned) | Every race gives a short count, and a later call at that offset is refused too. |
+| Request the exclusive lock at each full request, and refuse the writes that already share it (reasoned) | It costs a `SETATTR` per large write. And a new reader can take a free `rw_semaphore` before a woken writer, so sequential calls would be refused. |
+| **Make the overlapping write wait** | 0 of 40 mixed, and none was short. |
+
+Nothing marks a last request that is full, so the wait ends 100 ms after a reply. The waiting write also requests the exclusive lock. Later calls queue behind that, and its grant proves that the
+call has returned. A request that continues the call before the grant is refused, so a stall gives a short count and no mix. A new call at that offset that takes the lock before the woken probe is refused too.
+
+A request of 256 small buffers cannot be told from a small write, so treating it as a part would delay every overlapping `io_uring` write. Such calls can still mix.
+
 ## Wrong guesses
 
 - A handle first took the probe's result at its open. A file that was opened in the first moments of a mount then counted as being on a defective kernel. Requests now wait for the probe.
 - Only an open renewed a handle, so a program that opened, locked and wrote got `ESTALE` in a chaos run. A lock now does too. If the file has had a foreign change, it first resets
   the kernel's size under the inode's lock, which waits for every append at an older size. A large read that spans the lock can mix two versions.
+- `ESTALE` for a lookup that finds the source's inode under the target seemed safe, but the kernel retries once, and two mounts that exchanged the same names lost both races. The retry now gets an alias if the source still exists.
+- A test waited 120 s for a mount to stop. It had stopped the mount during its start, when one of its threads awaits its own reply to a probe, and so cannot stop.
 - `kernel_shrink_linux.go` was expected to go too. It also guards zeros of a single client's mapping, and stays.
 
 ## Rows
@@ -41,8 +62,8 @@ Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond a fix. The ru
 | ID | Kind | Evidence | Test |
 | --- | --- | --- | --- |
 | known11 | 1 | The flag is gone. The write gets `ESTALE` and changes nothing. | `TestUntracedCallsWorkUntilForeignChange` |
-| known12 | 1 | `RWF_NOAPPEND` gets `ESTALE`. A large append returns the count of a contiguous prefix, and its rest gets `ESTALE`. | The same: `NoAppendFlagAtStaleSize`, `*AppendDuringAppend` |
-| known3 | 1 across clients, otherwise 2 | On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*ReadDuringOverwrite` |
+| known12 | 1, and 3 for a part | `RWF_NOAPPEND` gets `ESTALE`, and a large `O_APPEND` write `EMSGSIZE`. An append with `RWF_APPEND` or over 256 small buffers [is sent like plain calls](split-writes.md#appends-that-are-not-traced), so it returns the count of a contiguous prefix, as in the third release. | The same: `NoAppendFlagAtStaleSize`, `*AppendDuringAppend` |
+| known3 | 1 for writes, 2 for reads and `O_DIRECT`; open for over 256 small buffers on one mount | See above for writes. On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*DuringOverwrite`; `TestUntracedWriteDoesNotMixWithOverwrite` |
 | retry1 | 1 across clients, otherwise 2 | On ext4, 104 of 30,000 reads past the end mixed two versions. | `TestShortRingReadsHaveOneGeneration` |
 | ring1 | 1 | The continuation gets `ESTALE`, so the count is right. | `TestShortRingCalls` under `.ci/test-kernel`, `TestRequestIsTracedOnlyIfDescriptorAndRangeMatch` |
 | ring2 | 2 with `O_DIRECT`, otherwise 1 | On ext4, two writes at offset -1 with `O_DIRECT` both went to offset 0, also on 6.1 and 6.12. A kernel that loses the offset without it was not available, so that refusal has only a unit test. | `TestSuspectOffsetsRefuseUntracedRequests` |

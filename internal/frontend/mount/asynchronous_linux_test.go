@@ -121,7 +121,7 @@ func TestSubmittedWrites(t *testing.T) {
 }
 
 func testSubmittedAppendIsWhole(f *fixture) {
-	log := f.openContendedLog()
+	log, _ := f.openContendedLog()
 	vectors := slices.Repeat([]unix.Iovec{{Base: unsafe.StringData("abc"), Len: 3}}, 1024)
 	for range 10 {
 		results, err := submitOperations(&submittedOperation{opcode: submitWriteVectorOpcode, descriptor: uint32(log.Fd()), buffer: unsafe.Pointer(&vectors[0]), count: 1024})

@@ -184,6 +184,7 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	file, opened := f.nodes.get(in.NodeId), f.handles.get(in.Fh)
 	file.newHandles.CompareAndDelete(opened.openerID, opened)
 	file.pages.removeReader(in.Fh)
+	file.writes.removeIdleSpans(in.Fh)
 	_ = f.cache.stores.waitForFile(f.cache.stores.lifetime, file.id) // Their commits use the handle, and end with the same context.
 	if err := f.handles.get(in.Fh).file.Close(); err != nil {
 		f.logger.Error("buffered writes were lost", "error", err)

@@ -206,7 +206,8 @@ func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, n
 
 func (h probeHandler) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if _, isProbe := h.prober.resettingThreads.Load(in.Pid); isProbe {
-		in.Valid = 0 // chown would clear the setuid bit.
+		in.Valid = 0                                              // chown would clear the setuid bit.
+		h.nodes.get(in.NodeId).writes.removeIdleSpans(allHandles) // The probe holds the inode's lock alone.
 	}
 	return h.fileSystem.SetAttr(interrupt, in, out)
 }

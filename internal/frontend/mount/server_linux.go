@@ -77,6 +77,7 @@ type fileSystem struct {
 	exitReleases     sync.Map
 	ringOffsets      ringOffsets
 	splitCalls       *splitCalls
+	requestSize      int
 	anonymousWarning sync.Once
 }
 
@@ -110,6 +111,7 @@ func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options O
 		volume:        buffered.New(volume, options.WriteBack),
 		prefetcher:    prefetch.New(volume),
 		splitCalls:    newSplitCalls(),
+		requestSize:   getRequestSize(),
 		ringOffsets:   ringOffsets{measured: make(chan struct{})},
 		options:       options,
 		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
@@ -96,9 +95,12 @@ func (c *splitCalls) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
 	}
 }
 
+// applyFunc applies data at the offset of the current request, or at the end of the file.
+type applyFunc func(data []byte, isAppend bool) error
+
 // applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
-func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart, apply func(content.Change) error) error {
+func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart, apply applyFunc) error {
 	isAppend, size := call.IsAppend, call.Size
 	switch {
 	case size == uint64(len(data)):
@@ -122,7 +124,7 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			data = whole
 		}
 	}
-	if err := apply(newChange(data, in.Offset, isAppend)); err != nil {
+	if err := apply(data, isAppend); err != nil {
 		return err
 	}
 	if size < uint64(in.Size) {
@@ -133,9 +135,9 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
-func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply func(content.Change) error) error {
+func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply applyFunc) error {
 	if !remainder.isCommitted {
-		if err := apply(newChange(data, in.Offset, remainder.call.IsAppend)); err != nil {
+		if err := apply(data, remainder.call.IsAppend); err != nil {
 			return err
 		}
 	}

@@ -153,12 +153,16 @@ func testContendedAppendFlag(f *fixture) {
 }
 
 func testAppendFlagBesideBusyLog(f *fixture) {
-	f.openContendedLog()
+	_, writer := f.openContendedLog()
 	log, recordCount := f.openFile(f.onA("log"), os.O_WRONLY), 0
 	for range 10 {
 		if f.isApplied(log, f.submitWrite(log, unsafe.StringData("x"), 0, unix.RWF_APPEND)) {
 			recordCount++
 		}
+	}
+	for range 10 {
+		f.requireApplied(writer, log, func() error { return f.submitWrite(log, unsafe.StringData("x"), 0, unix.RWF_APPEND) })
+		recordCount++
 	}
 	contents := make([]byte, f.statPath(log.Name()).Size)
 	_, err := f.openFile(f.onB("log"), os.O_RDONLY).ReadAt(contents, 0)
@@ -263,10 +267,13 @@ func testAppendsRaceWithStatAndTruncate(f *fixture) {
 		func() error { _, err := os.Stat(a.Name()); return err },
 		func() error { return f.ignoreRefusal(writeWithFlags(a, "x", 100, 0)) },
 		func() error { return os.WriteFile(a.Name(), nil, 0o644) },
-		func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) },
 	)
+	writer := f.startForeignWriter(func() error { return errors.Join(b.Truncate(5000), b.Truncate(10)) })
 	for index := range 50 {
 		f.isApplied(log, writeWithFlags(log, formatRecord(0, index), 0, 0))
+	}
+	for index := range 20 {
+		f.requireApplied(writer, log, func() error { return writeWithFlags(log, formatRecord(1, index), 0, 0) })
 	}
 }
 

@@ -48,6 +48,7 @@ type node struct {
 	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate.
 	newHandles sync.Map
 	lockUses   lockUses
+	writes     writeOrder
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
 	pages        pageGate
@@ -201,8 +202,10 @@ type openHandle struct {
 	baseGeneration atomic.Uint64
 	// mayRepeatOffset is set if io_uring may send a request at the offset of an earlier one: see ringOffsets.
 	mayRepeatOffset atomic.Bool
-	splitWrites     splitWrites
-	copyProgress    atomic.Pointer[copyProgress]
+	// hasOverwrittenCall is set once a write has got errOverwritten, until the next lock.
+	hasOverwrittenCall atomic.Bool
+	splitWrites        splitWrites
+	copyProgress       atomic.Pointer[copyProgress]
 	// joinedReads maps a thread to the *joinedRead of its call in progress.
 	joinedReads sync.Map
 	// isReadWrite is set if mappingTable counts the handle.

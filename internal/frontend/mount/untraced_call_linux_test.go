@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,7 @@ func TestUntracedCalls(t *testing.T) {
 		"RollbackAfterCapabilityQuery": testRollbackAfterCapabilityQuery,
 		"RenameRacesWithStat":          testRenameRacesWithStat,
 		"RenameWithoutReplacement":     testRenameWithoutReplacement,
+		"ExchangesRace":                testRacingExchangesSucceed,
 		"RenameToCachedName":           testRenameRacesToCachedName,
 		"MovedDirectory":               testMovedDirectoryHasPath,
 		"TruncateOfMovedFile":          testTruncateOfMovedFileRacesWithLink,
@@ -42,22 +44,58 @@ func TestUntracedCallsWithWriteBack(t *testing.T) {
 	})
 }
 
+// foreignWriter repeats a change on mount B, beside which every untraced write can be refused.
+type foreignWriter struct{ mutex sync.Mutex }
+
+func (f *fixture) startForeignWriter(change func() error) *foreignWriter {
+	writer := new(foreignWriter)
+	f.repeatCalls(func() error {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		return change()
+	})
+	return writer
+}
+
+// requireApplied reopens file, and requires that write succeeds between two changes of writer.
+func (f *fixture) requireApplied(writer *foreignWriter, file *os.File, write func() error) {
+	f.Helper()
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	require.NoError(f, reopenFile(file))
+	require.NoError(f, write())
+}
+
 // openContendedLog opens a file on mount A, to which mount B appends until the test ends.
-func (f *fixture) openContendedLog() *os.File {
+func (f *fixture) openContendedLog() (*os.File, *foreignWriter) {
 	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
-	f.repeatCalls(func() error { return writeWithFlags(other, ".", 0, 0) })
-	return f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+	writer := f.startForeignWriter(func() error { return writeWithFlags(other, ".", 0, 0) })
+	return f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND), writer
 }
 
 func testAppendCountIsExact(f *fixture, recordSize, bufferCount int) {
-	log, byteCounts := f.openContendedLog(), map[byte]int{}
+	log, writer := f.openContendedLog()
+	byteCounts, maxSize := map[byte]int{}, recordSize
+	if f.isUntraceable {
+		maxSize = min(recordSize, maxUntracedAppendSize)
+	}
+	appendRecord := func(letter byte, size int) (int, error) {
+		return unix.Writev(int(log.Fd()), slices.Collect(slices.Chunk(bytes.Repeat([]byte{letter}, size), size/bufferCount)))
+	}
 	for _, letter := range []byte("abcdefghij") {
-		buffers := slices.Collect(slices.Chunk(bytes.Repeat([]byte{letter}, recordSize), recordSize/bufferCount))
-		byteCount, err := unix.Writev(int(log.Fd()), buffers)
-		if byteCounts[letter] = 0; f.isApplied(log, err) {
+		byteCount, err := appendRecord(letter, recordSize)
+		if byteCounts[letter] = 0; recordSize > maxSize {
+			require.ErrorIs(f, err, unix.EMSGSIZE)
+			byteCount, err = appendRecord(letter, maxSize)
+		}
+		if f.isApplied(log, err) {
 			require.Positive(f, byteCount)
 			byteCounts[letter] = byteCount
 		}
+	}
+	for _, letter := range []byte("klm") {
+		f.requireApplied(writer, log, func() error { _, err := appendRecord(letter, maxSize); return err })
+		byteCounts[letter] = maxSize
 	}
 	require.NoError(f, log.Sync())
 	contents := make([]byte, f.statPath(log.Name()).Size)
@@ -70,12 +108,21 @@ func testAppendCountIsExact(f *fixture, recordSize, bufferCount int) {
 }
 
 func testConsecutiveAppendsSucceed(f *fixture) {
-	log := f.openContendedLog()
+	log, writer := f.openContendedLog()
 	for range 100 {
 		f.isApplied(log, writeWithFlags(log, repeatByte('a', 1000), 0, 0))
 		f.isApplied(log, writeWithFlags(log, repeatByte('b', 1000), 0, 0))
 		f.statPath(log.Name())
 	}
+	for range 20 {
+		f.requireApplied(writer, log, func() error {
+			return errors.Join(writeWithFlags(log, repeatByte('c', 1000), 0, 0), writeWithFlags(log, repeatByte('d', 1000), 0, 0))
+		})
+	}
+	contents := make([]byte, f.statPath(log.Name()).Size)
+	_, err := f.openFile(f.onB("log"), os.O_RDONLY).ReadAt(contents, 0)
+	require.NoError(f, err)
+	require.Equal(f, []int{20, 20}, []int{bytes.Count(contents, []byte(repeatByte('c', 1000))), bytes.Count(contents, []byte(repeatByte('d', 1000)))})
 }
 
 func testRollbackAfterCapabilityQuery(f *fixture) {
@@ -115,6 +162,26 @@ func testRenameWithoutReplacement(f *fixture) {
 		f.writeFile(f.onA(job), "")
 		require.ElementsMatch(f, []error{nil, unix.ENOENT}, f.raceRenames(job, job+".claimed", unix.RENAME_NOREPLACE))
 	}
+}
+
+// The kernel repeats a call only once after ESTALE, and both attempts can find one inode under both names.
+func testRacingExchangesSucceed(f *fixture) {
+	f.writeFile(f.onA("first"), "1")
+	f.writeFile(f.onA("second"), "2")
+	exchangeNames := func(getPath func(string) string) error {
+		return unix.Renameat2(unix.AT_FDCWD, getPath("first"), unix.AT_FDCWD, getPath("second"), unix.RENAME_EXCHANGE)
+	}
+	var exchangers errgroup.Group
+	for _, getPath := range []func(string) string{f.onA, f.onB} {
+		exchangers.Go(func() (err error) {
+			for index := 0; index < 300 && err == nil; index++ {
+				err = exchangeNames(getPath)
+			}
+			return err
+		})
+	}
+	require.NoError(f, exchangers.Wait())
+	f.requireContents("first", "1")
 }
 
 func testMovedDirectoryHasPath(f *fixture) {

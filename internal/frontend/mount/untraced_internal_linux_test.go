@@ -17,7 +17,7 @@ func TestSuspectOffsetsRefuseUntracedRequests(t *testing.T) {
 
 	f.ringOffsets.isAdvanced.Store(&map[uint32]bool{0: false, unix.O_DIRECT: false})
 	require.ErrorIs(t, checkRead(), errUntraced)
-	require.ErrorIs(t, f.applyUntracedWrite(t.Context(), &opened, &fuse.WriteIn{}, []byte("x"), false), errUntraced)
+	require.ErrorIs(t, f.applyUntracedWrite(t.Context(), nil, &opened, &fuse.WriteIn{}, []byte("x"), false), errUntraced)
 
 	f.ringOffsets.isAdvanced.Store(&map[uint32]bool{0: true, unix.O_DIRECT: false})
 	opened.recordShortCall(t.Context(), caller.DataRequest{}, &f.ringOffsets)

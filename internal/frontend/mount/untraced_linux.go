@@ -5,11 +5,12 @@ package mount
 // open, or since the handle's last lock, the untraced requests on that handle get ESTALE, and change nothing. A call that has
 // transferred bytes returns their count.
 //
-// They also get ESTALE where the kernel may have sent a wrong offset: see ringOffsets.
+// They also get ESTALE where the kernel may have sent a wrong offset: see ringOffsets. For writes of the same mount, see writeOrder.
 
 import (
 	"context"
 	"errors"
+	"os"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -51,17 +52,38 @@ func (h *openHandle) recordShortCall(ctx context.Context, request caller.DataReq
 // resetKernelSize takes the inode's lock, so every write whose offset is from an older size has ended by then.
 func (f *fileSystem) renewHandle(ctx context.Context, file *node, opened *openHandle, current content.Info) error {
 	hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, opened.baseGeneration.Load(), current)
-	if hasForeignChange && f.resetKernelSize(ctx, file) == nil { // After a failure, only untraced requests have to fail.
+	// After a failure of the reset, only untraced requests have to fail.
+	if err == nil && (hasForeignChange || opened.hasOverwrittenCall.Load()) && f.resetKernelSize(ctx, file) == nil {
+		opened.hasOverwrittenCall.Store(false)
 		opened.baseGeneration.Store(current.GetPlaintextGeneration())
 	}
 	return err
 }
 
 // applyUntracedWrite commits at once, because a refusal must reach the write's caller.
-func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
-	if opened.hasSuspectOffsets(ctx, in.Pid, &f.ringOffsets) {
+func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
+	if opened.hasOverwrittenCall.Load() || opened.hasSuspectOffsets(ctx, in.Pid, &f.ringOffsets) {
 		return errUntraced
 	}
+	if in.Flags&syscall.O_APPEND != 0 && f.mayBeFull(in.Size) { // A foreign append before the next request would tear the record.
+		f.logger.Warn("refused an append that may need several requests, because its caller cannot be traced", "thread", in.Pid, "file", file.id, "size", in.Size)
+		return errnoError(syscall.EMSGSIZE)
+	}
+	err := f.applyInOrder(ctx, file, in, len(data), false, func() error { return f.commitIfPrivate(ctx, file, opened, in, data, mayBeAtEnd) })
+	if errors.Is(err, errOverwritten) {
+		opened.hasOverwrittenCall.Store(true) // io_uring continues a short write in a new call.
+		return errUntraced
+	}
+	return err
+}
+
+// mayBeFull reports whether the kernel can have ended a request of size bytes at its page limit, unless it has many buffers.
+func (f *fileSystem) mayBeFull(size uint32) bool {
+	const maxPartialPages = 8 // These are the partly used pages of four buffers.
+	return int(size) > f.requestSize-maxPartialPages*os.Getpagesize()
+}
+
+func (f *fileSystem) commitIfPrivate(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
 	if err := opened.file.Sync(ctx); err != nil {
 		return err
 	}
@@ -69,7 +91,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, opened *openHandle,
 	if mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 { // The kernel's size also omits this mount's write whose caller was killed.
 		change = content.NewExtension(data, int64(in.Offset))
 	}
-	defer f.volume.CountExtension(ctx, f.nodes.get(in.NodeId).kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
+	defer f.volume.CountExtension(ctx, file.kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
 	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.baseGeneration.Load())
 	if errors.Is(err, errcode.Conflict) {
 		return errUntraced

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,9 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
+
+// maxUntracedAppendSize is the largest O_APPEND write of an untraced caller, with the default fs.fuse.max_pages_limit.
+const maxUntracedAppendSize = 992 << 10
 
 // getSplitCallSize returns more than any request holds. With -short, that assumes the default fs.fuse.max_pages_limit.
 func getSplitCallSize() int {
@@ -109,11 +113,12 @@ func TestUntracedCallsWorkUntilForeignChange(t *testing.T) {
 	} {
 		f.rootA, f.isUntraceable = caller.root, caller.name != "Submit"
 		for name, test := range map[string]func(*fixture){
-			"ReadDuringOverwrite": func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read) },
-			"CallsAfterChange":    func(f *fixture) { testCallsAfterForeignChange(f, caller.read, caller.write) },
-			"LargeCalls":          func(f *fixture) { testLargeCallsAreWhole(f, caller.read, caller.write) },
-			"ConsecutiveWrites":   func(f *fixture) { testConsecutiveFullWrites(f, caller.write) },
-			"AppendDuringAppend":  func(f *fixture) { testLargeAppendDuringForeignAppend(f, pager, caller.write) },
+			"ReadDuringOverwrite":  func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read) },
+			"CallsAfterChange":     func(f *fixture) { testCallsAfterForeignChange(f, caller.read, caller.write) },
+			"LargeCalls":           func(f *fixture) { testLargeCallsAreWhole(f, caller.read, caller.write) },
+			"ConsecutiveWrites":    func(f *fixture) { testConsecutiveFullWrites(f, caller.write) },
+			"AppendDuringAppend":   func(f *fixture) { testLargeAppendIsWholeOrRefused(f, pager, caller.write) },
+			"WriteDuringOverwrite": func(f *fixture) { testWriteDuringForeignOverwrite(f, pager, caller.write) },
 		} {
 			f.runCase(caller.name+name, func(f *fixture) {
 				runtime.LockOSThread()
@@ -181,29 +186,55 @@ func testLargeCallsAreWhole(f *fixture, read, write positionalCall) {
 	data, buffer := newRandomBytes(2*size), make([]byte, 2*size)
 	f.requireWholeCall(write, a, data[size:], 0)
 	f.requireWholeCall(write, a, data[:size], 0)
-	f.requireWholeCall(write, f.openFile(a.Name(), os.O_WRONLY|os.O_APPEND), data[size:], 0)
+	log := f.openFile(a.Name(), os.O_WRONLY|os.O_APPEND)
+	for record := range slices.Chunk(data[size:], maxUntracedAppendSize) {
+		f.requireWholeCall(write, log, record, 0)
+	}
 	f.requireWholeCall(read, a, buffer, 0)
 	require.True(f, bytes.Equal(data, buffer))
 	f.requireContents("file", string(data))
 }
 
-// The count of an untraced append is short, and its program cannot continue the record after the other client's.
-func testLargeAppendDuringForeignAppend(f *fixture, pager *mountProcess, write positionalCall) {
+func testLargeAppendIsWholeOrRefused(f *fixture, pager *mountProcess, write positionalCall) {
 	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
-	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(int(log.Fd()), buffer, 0) })
+	expected := "b"
 	if f.isUntraceable {
-		waitUntil(f.T, "the first part is committed", func() bool { return f.getSize(other) > 0 })
-	}
-	f.writeString(other, "b")
-	byteCount, err := finish()
-	require.NoError(f, err)
-	expected := "b" + repeatByte('a', getSplitCallSize())
-	if f.isUntraceable {
-		expected = repeatByte('a', byteCount) + "b"
+		for _, size := range []int{maxUntracedAppendSize + 1, getSplitCallSize()} {
+			_, err := write(int(log.Fd()), make([]byte, size), 0)
+			require.ErrorIs(f, err, unix.EMSGSIZE)
+		}
+		f.writeString(other, "b")
+	} else {
+		_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(int(log.Fd()), buffer, 0) })
+		f.writeString(other, "b")
+		byteCount, err := finish()
+		require.NoError(f, err)
+		require.Equal(f, getSplitCallSize(), byteCount)
+		expected += repeatByte('a', byteCount)
 	}
 	f.runAfterForeignChange(log, func() error { _, err := write(int(log.Fd()), []byte("next"), 0); return err })
 	f.requireContents("log", expected+"next")
+}
+
+// The bytes that a call reports precede or follow all of the other client's, and it changes no others.
+func testWriteDuringForeignOverwrite(f *fixture, pager *mountProcess, write positionalCall) {
+	size := getSplitCallSize()
+	f.writeFile(f.onB("file"), repeatByte('.', size))
+	a, b := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onB("file"), os.O_WRONLY)
+	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(int(a.Fd()), buffer, 0) })
+	if f.isUntraceable {
+		waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, b.Name())[0] == 'a' })
+	}
+	f.writeAt(b, repeatByte('b', size), 0)
+	byteCount, err := finish()
+	require.NoError(f, err)
+	require.Equal(f, f.isUntraceable, byteCount < size, "whether byteCount %d is short", byteCount)
+	expected := repeatByte('a', size)
+	if f.isUntraceable {
+		expected = repeatByte('b', size)
+	}
+	f.requireContents("file", expected)
 }
 
 func testNoAppendFlagAtStaleSize(f *fixture) {
@@ -375,6 +406,7 @@ func (f *fixture) startBlockedCall(pager *mountProcess, value byte, call func([]
 		return byteCount, callErr
 	}
 	f.Cleanup(func() { _, _ = finish() })
+	pager.findWatchdog(f.T) // A mount that is starting may not stop.
 	require.NoError(f, pager.command.Process.Signal(unix.SIGSTOP))
 	f.waitUntilStopped(pager.command.Process.Pid)
 	caller.Go(func() { byteCount, callErr = call(buffer) })

@@ -55,8 +55,14 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
-	apply := func(change content.Change) error {
-		return f.applyChange(ctx, f.nodes.get(in.NodeId), f.describeWriter(in), opened, change, in.Flags)
+	file := f.nodes.get(in.NodeId)
+	apply := func(data []byte, isAppend bool) error {
+		if isAppend { // It holds the inode's lock alone.
+			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewAppend(data), in.Flags)
+		}
+		return f.applyInOrder(ctx, file, in, len(data), true, func() error {
+			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewWrite(data, int64(in.Offset)), in.Flags)
+		})
 	}
 	if position.remainder != nil {
 		return f.splitCalls.applyLaterPart(opened, in, *position.remainder, data, apply)
@@ -67,7 +73,7 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 	}
 	err := ctx.Err()
 	if err == nil {
-		err = f.applyUntracedWrite(ctx, opened, in, data, position.mayBeAtEnd)
+		err = f.applyUntracedWrite(ctx, file, opened, in, data, position.mayBeAtEnd)
 	}
 	if err == nil {
 		f.splitCalls.recordPart(in, position.mayBeAtEnd && call.Number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.
@@ -82,13 +88,6 @@ func (f *fileSystem) applyChange(ctx context.Context, file *node, origin buffere
 		return opened.file.Buffer(ctx, origin, change)
 	}
 	return opened.file.Apply(ctx, origin, change)
-}
-
-func newChange(data []byte, offset uint64, isAppend bool) content.Change {
-	if isAppend {
-		return content.NewAppend(data)
-	}
-	return content.NewWrite(data, int64(offset))
 }
 
 // Fsync has nothing to wait for without write-back, apart from deferred stores.

@@ -118,7 +118,9 @@ func testRandomCallsMatchLocalFile(f *fixture, seed uint64) {
 			data := drawData(random, max(1, drawPosition(random, workload.unitSize)))
 			description := fmt.Sprintf("seed %d, %s, step %d: %s of %d bytes at %d", seed, name, step, method.name, len(data), offset)
 			byteCount, err := method.call(int(files[method.openFlags][0].Fd()), slices.Collect(slices.Chunk(data, workload.bufferSize)), offset)
-			if f.isApplied(files[method.openFlags][0], err) {
+			if f.isUntraceable && method.openFlags == unix.O_APPEND && len(data) > maxUntracedAppendSize {
+				require.ErrorIs(f, err, unix.EMSGSIZE, description)
+			} else if f.isApplied(files[method.openFlags][0], err) {
 				require.Equal(f, len(data), byteCount, description)
 				_, err = method.call(int(files[method.openFlags][1].Fd()), [][]byte{data}, offset)
 				require.NoError(f, err)
@@ -196,10 +198,14 @@ func TestCallThatIsTracedFromItsSecondRequest(t *testing.T) {
 			require.NoError(f, unix.Prlimit(mounted.command.Process.Pid, unix.RLIMIT_NOFILE, nil, &limit))
 			resume := f.pauseNodes(cluster.MetaNodes())
 			require.NoError(f, unix.Prlimit(mounted.command.Process.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}, nil))
+			buffers := [][]byte{bytes.Repeat([]byte{'b'}, 3*requestSize)}
+			if method.openFlags == unix.O_APPEND { // A first request of over maxUntracedAppendSize would be refused.
+				buffers = slices.Repeat([][]byte{[]byte("bbb")}, 3*256)
+			}
 			var byteCount int
 			var call errgroup.Group
 			call.Go(func() (err error) {
-				byteCount, err = method.call(descriptor, [][]byte{bytes.Repeat([]byte{'b'}, 3*requestSize)}, 1)
+				byteCount, err = method.call(descriptor, buffers, 1)
 				return err
 			})
 			time.Sleep(100 * time.Millisecond) // If the request is later, the whole call is traced.

@@ -1,0 +1,117 @@
+package mount_test
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+)
+
+func TestUntracedWriteDoesNotMixWithOverwrite(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	skipUnlessRingIsAvailable(t)
+	cluster := startCluster(t)
+	pager := startMount(t, cluster)
+	f := &fixture{T: t, cluster: cluster, rootB: startMount(t, cluster).path}
+	for _, caller := range []struct {
+		name, root string
+		write      positionalCall
+	}{
+		{"Protected", startUntracedMount(t, cluster).path, unix.Pwrite},
+		{"Ring", startMount(t, cluster).path, newRingCall(ringWriteOpcode)},
+	} {
+		f.rootA = caller.root
+		if caller.name == "Protected" {
+			f.runCase("SmallBuffers", func(f *fixture) { testOverwriteBetweenSmallBuffers(f, pager) })
+		}
+		f.runCase(caller.name+"Race", func(f *fixture) { testRacingOverwritesAreSerial(f, caller.write) })
+		f.runCase(caller.name+"BlockedCall", func(f *fixture) { testOverwriteEndsBlockedCall(f, pager, caller.write) })
+		f.runCase(caller.name+"ReturnedCall", func(f *fixture) { testOverwriteEndsNoLaterCall(f, caller.write) })
+	}
+}
+
+// The short count of a call is a write of its prefix, which precedes the other call.
+func testRacingOverwritesAreSerial(f *fixture, write positionalCall) {
+	const size = 4 * requestSize
+	var wholeCount int
+	for range 10 {
+		f.writeFile(f.onA("file"), repeatByte('.', size))
+		var byteCounts [2]int
+		var writers errgroup.Group
+		for index, call := range []positionalCall{write, unix.Pwrite} {
+			descriptor, data := int(f.openFile(f.onA("file"), os.O_WRONLY).Fd()), bytes.Repeat([]byte{'a' + byte(index)}, size)
+			writers.Go(func() (err error) { byteCounts[index], err = call(descriptor, data, 0); return err })
+		}
+		require.NoError(f, writers.Wait())
+		contents := readFile(f.T, f.onB("file"))
+		require.Equal(f, size, strings.Count(contents, contents[:1]), "byteCounts: %v", byteCounts)
+		require.Equal(f, size, byteCounts[contents[0]-'a'])
+		if byteCounts == [2]int{size, size} {
+			wholeCount++
+		}
+	}
+	require.Positive(f, wholeCount)
+}
+
+func testOverwriteEndsBlockedCall(f *fixture, pager *mountProcess, write positionalCall) {
+	size := getSplitCallSize()
+	f.writeFile(f.onA("file"), repeatByte('.', size))
+	blocked, other := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(int(blocked.Fd()), buffer, 0) })
+	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, f.onB("file"))[0] == 'a' })
+	var overwriter errgroup.Group
+	overwriter.Go(func() error { return writeWithFlags(other, repeatByte('b', size), 0, 0) })
+	waitUntil(f.T, "the overwrite has begun", func() bool { return readFile(f.T, f.onB("file"))[0] == 'b' })
+	byteCount, err := finish()
+	require.NoError(f, err)
+	require.NoError(f, overwriter.Wait())
+	require.Less(f, byteCount, size)
+	f.requireContents("file", repeatByte('b', size))
+
+	_, err = write(int(blocked.Fd()), []byte("a"), int64(byteCount))
+	require.ErrorIs(f, err, unix.ESTALE)
+	require.NoError(f, tryFlock(blocked))
+	f.requireWholeCall(write, blocked, []byte("a"), 0)
+}
+
+// The call's first request has 256 bytes, like that of a small write.
+func testOverwriteBetweenSmallBuffers(f *fixture, pager *mountProcess) {
+	const size = 300
+	f.writeFile(f.onA("file"), repeatByte('.', size))
+	blocked, other := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) {
+		return unix.Pwritev(int(blocked.Fd()), append(slices.Repeat([][]byte{buffer[:1]}, size-1), buffer[len(buffer)-1:]), 0)
+	})
+	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, f.onB("file"))[0] == 'a' })
+	f.writeAt(other, repeatByte('b', size), 0)
+	_, err := finish()
+	require.NoError(f, err)
+	contents := readFile(f.T, f.onB("file"))
+	knownbug.ExpectFailure(f, "known3", func(t require.TestingT) { require.Equal(t, repeatByte(contents[0], size), contents) })
+}
+
+// Each call starts where a later request of the previous one would.
+func testOverwriteEndsNoLaterCall(f *fixture, write positionalCall) {
+	const size, callCount = requestSize - 4096, 3
+	f.writeFile(f.onA("file"), repeatByte('.', size*callCount))
+	file := f.openFile(f.onA("file"), os.O_WRONLY)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for index := range int64(callCount) {
+		f.requireWholeCall(write, file, bytes.Repeat([]byte{'a'}, size), index*size)
+		var otherThread errgroup.Group
+		otherThread.Go(func() error { return writeWithFlags(file, "b", index*size, 0) })
+		require.NoError(f, otherThread.Wait())
+	}
+	f.requireContents("file", strings.Repeat("b"+repeatByte('a', size-1), callCount))
+}
