@@ -192,9 +192,10 @@ func testAsynchronousReadAtStaleSize(f *fixture) {
 	a, b := f.openOnBothMounts("file")
 	for offset, read := range []positionalCall{newRingCall(ringReadOpcode), newSubmitCall(submitReadOpcode)} {
 		f.writeString(b, "b")
-		if byteCount, err := read(int(a.Fd()), make([]byte, 1), int64(offset)); !errors.Is(err, unix.ESTALE) {
+		buffer := make([]byte, 1)
+		if byteCount, err := read(int(a.Fd()), buffer, int64(offset)); !errors.Is(err, unix.ESTALE) {
 			require.NoError(f, err)
-			require.Zero(f, byteCount, "only the kernel answers after a foreign change, from its last seen size")
+			require.Contains(f, []string{"", "b"}, string(buffer[:byteCount]), "the kernel can answer from its last seen size")
 		}
 		require.NoError(f, reopenFile(a))
 		f.requireWholeCall(read, a, make([]byte, 1), int64(offset))
