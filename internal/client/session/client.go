@@ -231,3 +231,12 @@ func (c *Client) HasMetaFeatureLevel(ctx context.Context, level uint32) (bool, e
 	cluster, err := c.meta.GetCluster(ctx)
 	return cluster.GetPlacement().GetMetaFeatureLevel() >= level, err
 }
+
+// RequireMetaFeatureLevel fails with UnsupportedVersion unless every metadata server supports level.
+func (c *Client) RequireMetaFeatureLevel(ctx context.Context, level uint32, operation string) error {
+	hasLevel, err := c.HasMetaFeatureLevel(ctx, level)
+	if err == nil && !hasLevel {
+		return errcode.New(errcode.UnsupportedVersion, "%s needs feature level %d; upgrade every metadata server", operation, level)
+	}
+	return err
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -29,6 +30,10 @@ func (c *Client) CreateVolume(ctx context.Context, name string) error {
 
 // DeleteVolume ends all access to a volume. The servers purge it after wire.UndeletePeriod.
 func (c *Client) DeleteVolume(ctx context.Context, name string) error {
+	// A leader below this level would purge the volume at once.
+	if err := c.RequireMetaFeatureLevel(ctx, format.FeatureLevel3, "deleting a volume"); err != nil {
+		return err
+	}
 	volume, err := CallCluster(ctx, c, wire.GetVolume, &wire.GetVolumeRequest{Name: name, AfterEpoch: math.MaxUint32})
 	if err == nil {
 		_, err = CallCluster(ctx, c, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: volume.Id})

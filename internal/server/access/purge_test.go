@@ -46,17 +46,19 @@ func TestOnlyVolumeAdministratorMakesDeletionFinal(t *testing.T) {
 	})
 }
 
-// A replica of the previous release purges a volume without snapshots, so all replicas must.
-func TestDeletionAtFeatureLevel2(t *testing.T) {
+// A replica of the previous release would purge a volume without snapshots at once.
+func TestDeletionIsRefusedAtFeatureLevel2(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
-		require.NoError(t, administrator.CreateVolume(ctx, "plain"))
-		require.NoError(t, administrator.DeleteVolume(ctx, "plain"))
-		require.ErrorIs(t, administrator.UndeleteVolume(ctx, "plain"), errcode.NotFound)
-
-		_, err := cluster.OpenVolume("creator").CreateSnapshot(ctx, "kept")
+		file := clienttest.CreateFile(t, cluster.OpenVolume("creator"), []byte("brief"))
+		record, err := administrator.FetchVolume(ctx, simcluster.VolumeName)
 		require.NoError(t, err)
-		require.NoError(t, administrator.DeleteVolume(ctx, simcluster.VolumeName))
-		require.NoError(t, administrator.PurgeVolume(ctx, simcluster.VolumeName))
+
+		err = administrator.DeleteVolume(ctx, simcluster.VolumeName)
+		require.ErrorIs(t, err, errcode.UnsupportedVersion)
+		require.ErrorContains(t, err, "deleting a volume needs", "the client refuses, because the leader may run the previous release")
+		_, err = session.CallCluster(ctx, administrator.Client, wire.DeleteVolume, &wire.DeleteVolumeRequest{Volume: record.Id})
+		require.ErrorIs(t, err, errcode.UnsupportedVersion)
+		require.Equal(t, "brief", string(clienttest.ReadFile(t, cluster.OpenVolume("reader"), file)))
 	})
 }

@@ -190,7 +190,11 @@ func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, 
 	if isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume); err != nil || isPurged && peer.IsMember {
 		return &wire.Empty{}, err
 	}
-	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request, AlwaysDeferPurge: s.features.HasLevel(format.FeatureLevel3)})
+	// A replica below this level would purge the volume at once.
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+		return nil, err
+	}
+	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request, AlwaysDeferPurge: true})
 }
 
 // handleGetVolume does not tell a device whether a volume exists unless it is a member.
