@@ -28,7 +28,7 @@ restore is refused until it restarts. An emptied server binds only once a majori
 **Limits.** A server of an older release checks nothing. A foreign directory is byte for byte unchanged only if it has an identity file and
 its peers answer at the start; otherwise its database and log are opened, and no entry is added. A server that is configured as a cluster of one stops
 once two of the others have called it. A client that finds at most half of its configured servers in the cluster asks the others, and refuses to connect if one has another ID
-(`TestDialRefusesServerConfiguredAsClusterOfOne`). If none answers within 2 s, that server cannot be told from a cluster that was rebuilt on it. A cluster ID in `client.toml` was rejected:
+(`TestDialRefusesServerConfiguredAsClusterOfOne`). If none answers within 2 s, that server cannot be told from a cluster that was rebuilt on it, so the client refuses both until `meta_addresses` lists only that server. A cluster ID in `client.toml` was rejected:
 every device's configuration would stop working after a rebuild from backups.
 
 **Tests.** `TestNoSingleServerDamagesTheOthers` (`-identity-seeds`), `TestNewClusterDoesNotAdoptOldDisk`, `TestDisksOfOlderReleaseGetTheirClusterID`,

@@ -29,10 +29,21 @@ func TestDialRefusesServerConfiguredAsClusterOfOne(t *testing.T) {
 		node.Start()
 		time.Sleep(5 * time.Second)
 
-		c, err := client.Dial(t.Context(), cluster.NewClientConfig("new"))
-		if err == nil {
-			defer c.Close()
+		dial := func(addresses []string) error {
+			config := cluster.NewClientConfig("new")
+			config.MetaAddresses = addresses
+			c, err := client.Dial(t.Context(), config)
+			if err == nil {
+				c.Close()
+			}
+			return err
 		}
-		require.ErrorIs(t, err, rpc.ErrOtherCluster)
+		addresses := cluster.GetMetaAddresses()
+		require.ErrorIs(t, dial(addresses), rpc.ErrOtherCluster)
+
+		cluster.Meta[1].Crash()
+		cluster.Meta[2].Crash()
+		require.ErrorContains(t, dial(addresses), "only 1 of the 3 meta_addresses reach it")
+		require.NoError(t, dial(addresses[:1]), "the configuration of a cluster that was rebuilt on one server")
 	})
 }
