@@ -1,0 +1,73 @@
+# People, groups, disabling and walls
+
+**Problem.** Access was per device and volume, and only a volume's administrator could end it. So whoever removed a leaver had to be able to read every volume.
+
+Everything below needs feature level 3. Servers and operators still hold no key.
+
+## Renewal: a new key without an administrator
+
+A *renewal* is a keyring record that replaces the key and adds no authority. Its signing key is derived from the previous epoch key.
+So only a holder of that key can continue the chain, and a device that one honest epoch has left out can never do so again.
+
+- It lists the `excluded_devices`, which get no grant. They lose all authority from that record on, until an administrator's record drops their approvals. The root is never excluded.
+- Its `member_hash` only pins the list. Approvals from before the last administrator's record (the *base*) must match the base's hash. Each later one needs the signature of a
+  device that had authority in its epoch, and must match the hash of every renewal since. So a renewal cannot add a member, and an excluded device cannot backdate one.
+- A client verifies the base's signature and that of each later renewal, and stores the head only after it has checked the signing keys against the epoch keys.
+- Servers accept a renewal only from a writer, only while the key is exposed, and only if it excludes exactly the disabled devices.
+- Servers cannot check a renewal's grants or its sealed previous key, so a writer could make all older keys, and with them held snapshots, unreadable. They therefore keep
+  the recovery identity's grant of each epoch since the base. `recover` then signs a record that continues from the newest epoch that it can open, and voids those after it.
+
+## Disabling
+
+`person disable NAME [--device D]` needs an operator's certificate, or another device of that person. It is permanent for those device keys.
+
+1. One command marks the devices. From then on they have no role, and no command can give them a grant.
+2. The leader marks the current key of each of their keyrings as *exposed*, 1,024 per command. For a group it does the same with all of the group's volumes. A new leader resumes that.
+3. Each mark is an entry of the access log for the next epoch, so gates and shards refuse the current one. The call returns when they all do, and the devices' sessions have ended.
+4. The next writer gets `StaleKeyEpoch`, renews, and retries. An idle volume costs nothing more.
+
+## People
+
+A person is a name and a set of device *enrolments*, and has no key. The first is signed by a device that the root has approved to create volumes. Each further one is signed by
+a device of that person. Both follow a comparison of fingerprints.
+
+- Granting a volume or group to a person approves each enrolled device there, with the flag `is_person`. So keyrings contain devices, and never a name that could be bound to other keys.
+- A device with that flag may approve a device of the same name, in at most its own role. `person approve` does so in each of the person's keyrings. Servers require the enrolment too.
+- Disabling one device also disables those that it enrolled, except the caller and those named with `--keep`.
+- Once all devices are disabled, the name can be enrolled again. That person has no access until it is granted again, and walls still apply.
+
+## Groups
+
+A group is a keyring without files, named `group:NAME`, with devices as members. Its administrators add and remove people. Each record publishes two keys that derive from its epoch key:
+an ML-KEM-768 with X25519 key, and the signing key of the next renewal. So a client outside the group can verify the chain and wrap to it.
+
+- A volume's approval names a group by the hash of its first record, as a reader or writer. Only devices administer. Groups do not nest.
+- A volume's key is wrapped to the group's newest public key. Each volume record pins the head of each of its groups, and the next one must continue it.
+- A removal starts an epoch of the group, and then exposes its volumes as in steps 2 to 4.
+- If a group's key is exposed, a member renews it first. Any other client *expands* the group: it wraps the volume's key to each verified device of the group that is not disabled.
+- `group add` and `person approve` wrap the keys of expanded volumes to the new devices.
+
+## Walls
+
+`member deny` signs a record that lists the name and its known device keys, and removes those devices. Every later record repeats the list until `member allow`.
+Such a volume expands all groups and leaves out the denied, so its key is never wrapped to a group's key. Clients and servers refuse approvals and grants for them.
+
+## What holds
+
+| Against | Holds |
+| --- | --- |
+| A disabled, removed or walled person with their keys and every disk | Nothing written after the command returned can be decrypted. |
+| Servers or operators alone | They get no key, and add no recipient. They can disable anyone but the root. |
+| That person with a lying metadata server | As for a revocation, only for a client that has seen the next honest record of the volume and, for a member of a group, of that group. A stolen device can then also enrol another one for later grants. |
+| An enroller | It chooses who gets an unused or fully disabled name, and with a metadata server any name, for later grants. It cannot join an existing grant. |
+| A group's administrator | Nothing: it reads the group's volumes, and can pass a wall under another name. |
+
+## Rejected, without building it
+
+| Option | Why |
+| --- | --- |
+| A key per person | The enroller must not choose it. After a laptop is stolen, nobody can wrap to that person until their other device is online, so renewals would need expansion anyway. The price is one request per direct grant for a new laptop. |
+| No key per group | A joiner needs 10,000 wraps, and 100,000 volumes with 60 devices each store 10 GB of grants. |
+| A renewal signed by the writer's device | It needs a proof of membership, and for a group that group's chain, which a backup lacks. Knowing the previous key proves as much. |
+| Rotate every volume in the command | It needs every key. |
+| Refusal at the gates only | A request that has passed a gate can commit later. The shards' fences already close that. |
