@@ -55,10 +55,13 @@ Neither is the rename of a directory checked, nor a file that the cache has evic
 **Tests.** `TestRenameAfterRecoveryPublishesNoOlderStateOfClosedFile` failed before. `TestNewNameRequiresOwnCommits` covers links, exchanges, both shards and the end of the refusal.
 On real processes, mounts published 19 of 48 files empty before the fix. In two runs after it, none of 96 was: 51 renames got `EIO`, and succeeded after a rewrite.
 
-## An append through a new descriptor (open)
+## An append through a new descriptor
 
 If a recovery loses the truncate of `: > f; job >> f`, the append succeeds after the old contents: 9 of 24 files on real processes, with and without `--write-back`. A lost append is likewise missing before the next one.
-The writing mount's rename of each such file was refused. `TestAppendThroughNewDescriptorDoesNotFollowLostTruncate` is expected to fail.
+The writing mount's rename of each such file was refused. 
+
+**Fix.** Every commit requires the client's own last one, unless it truncates into the first block (`TestAppendThroughNewDescriptorRequiresOwnCommits`). That was rejected at first, for the reason below.
+The procedure restarts all clients anyway, and a refusal is better than a wrong file.
 
 | Rejected, without building it | Why |
 | --- | --- |

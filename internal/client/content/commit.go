@@ -18,6 +18,9 @@ var errUploadObsolete = errors.New("the blocks of the commit must be uploaded ag
 // response has its sealed result.
 func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
+	if len(t.mutations) > 0 {
+		t.file.requireOwnCommit(request)
+	}
 	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.committedGeneration = reply.State.GetGeneration()

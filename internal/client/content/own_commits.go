@@ -1,7 +1,7 @@
 package content
 
-// A program can close a file before a recovery by force-rejoin loses its writes, and rename it afterwards. No surviving
-// server knows of those writes, so the client names its own commits in each link and rename.
+// A program can close a file before a recovery by force-rejoin loses its writes, and rename or extend it afterwards. No
+// surviving server knows of those writes, so the client names its own commits in each commit, link and rename.
 
 import (
 	"slices"
@@ -13,8 +13,12 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// maxOwnGenerations is the limit for one file. An exchange names two.
-const maxOwnGenerations = format.MaxRequiredGenerations / 2
+const (
+	// maxOwnGenerations is the limit for one file. An exchange names two.
+	maxOwnGenerations = format.MaxRequiredGenerations / 2
+	// maxOwnCommitFiles bounds the records of a client, at about 200 bytes each.
+	maxOwnCommitFiles = 1 << 17
+)
 
 type ownCommitKey struct {
 	volume format.VolumeID
@@ -29,8 +33,24 @@ type ownCommits struct {
 	generations *lru.Cache[ownCommitKey, []uint64]
 }
 
-// recordOwnCommit follows a COMMITTED reply. A truncate into the first block supersedes the earlier commits; to
-// distinguish length 0 would reveal it. A file whose creation is lost has no contents to publish.
+// supersedesEarlierCommits reports whether request truncates into the first block. To distinguish length 0 would reveal it.
+func supersedesEarlierCommits(request *wire.CommitRequest) bool {
+	return request.Edge.GetTruncatedBlockCount() == 1
+}
+
+// requireOwnCommit makes request fail with DataMissing if a recovery has lost the earliest recorded commit. It keeps a
+// required generation from before an earlier recovery, which the recorded one does not imply.
+func (f *file) requireOwnCommit(request *wire.CommitRequest) {
+	recorded, _ := f.engine.ownCommits.generations.Peek(ownCommitKey{f.Volume.ID, f.ID})
+	if len(recorded) == 0 || supersedesEarlierCommits(request) {
+		return
+	}
+	if own, required := slices.Min(recorded), request.RequiredGeneration; required == 0 || !format.IsRecoveryBetweenGenerations(required, own) {
+		request.RequiredGeneration = max(required, own)
+	}
+}
+
+// recordOwnCommit follows a COMMITTED reply. A file whose creation is lost has no contents to publish.
 func (f *file) recordOwnCommit(request *wire.CommitRequest, generation uint64) {
 	if request.Create {
 		return
@@ -40,7 +60,7 @@ func (f *file) recordOwnCommit(request *wire.CommitRequest, generation uint64) {
 	defer commits.mutex.Unlock()
 	recorded, _ := commits.generations.Peek(key)
 	kept := slices.DeleteFunc(slices.Clone(recorded), func(other uint64) bool {
-		return other <= generation && (request.Edge.GetTruncatedBlockCount() == 1 || !format.IsRecoveryBetweenGenerations(other, generation))
+		return other <= generation && (supersedesEarlierCommits(request) || other == request.RequiredGeneration || !format.IsRecoveryBetweenGenerations(other, generation))
 	})
 	// Replies to concurrent commits arrive in any order.
 	if !slices.ContainsFunc(kept, func(other uint64) bool { return !format.IsRecoveryBetweenGenerations(other, generation) }) {

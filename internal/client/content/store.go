@@ -39,7 +39,7 @@ func NewEngine(client *session.Client) *Engine {
 		blocks:           newBlockCache(cacheBytes),
 		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
 		ownChanges:       session.NewCache[ownCommitKey, *ownChanges](session.MaxCachedFiles),
-		ownCommits:       ownCommits{generations: session.NewCache[ownCommitKey, []uint64](session.MaxCachedFiles)},
+		ownCommits:       ownCommits{generations: session.NewCache[ownCommitKey, []uint64](maxOwnCommitFiles)},
 	}
 }
 

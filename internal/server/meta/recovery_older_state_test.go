@@ -39,8 +39,8 @@ func TestRenameByAnotherClientPublishesSurvivingStateOfClosedFile(t *testing.T) 
 	})
 }
 
-// This is `: > log; job >> log` with a recovery between the two.
-func TestAppendThroughNewDescriptorFollowsSurvivingState(t *testing.T) {
+// This is `: > log; job >> log` with a recovery between the two, and `job` on another client.
+func TestAppendByAnotherClientFollowsSurvivingState(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		s.createInOtherShard(simcluster.VolumeName, "log", []byte("old"))
 		volume := s.openSDKVolume()
@@ -50,6 +50,12 @@ func TestAppendThroughNewDescriptorFollowsSurvivingState(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		file, err := volume.OpenFile(s.Context(), "log", os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(s, err)
+		_, err = file.WriteString("new")
+		require.ErrorIs(s, errors.Join(err, file.Close()), blindfs.ErrDataMissing, "the client that truncated")
+
+		volume = s.openSDKVolume()
+		file, err = volume.OpenFile(s.Context(), "log", os.O_WRONLY|os.O_APPEND, 0)
 		require.NoError(s, err)
 		_, err = file.WriteString("new")
 		writeErr := errors.Join(err, file.Close())

@@ -1,8 +1,10 @@
 package meta_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"testing"
 	"time"
 
@@ -75,8 +77,8 @@ func TestNewNameRequiresOwnCommits(t *testing.T) {
 				require.ErrorIs(s, err, errcode.DataMissing)
 				require.NoError(s, rename("intact", "intact.1", 0))
 
-				// A later commit does not hide the loss, unless it truncates the file.
-				require.NoError(s, writer.WriteAt(ctx, ids["lost"], []byte("later"), 3*format.BlockSize))
+				// Only a commit that truncates the file ends the refusal.
+				require.ErrorIs(s, writer.WriteAt(ctx, ids["lost"], []byte("later"), 3*format.BlockSize), errcode.DataMissing)
 				require.ErrorIs(s, rename("lost", "lost.1", 0), errcode.DataMissing)
 				require.NoError(s, writer.Commit(ctx, ids["lost"], content.Batch{content.NewTruncate(0), content.NewWrite([]byte("again"), 0)}))
 				require.NoError(s, rename("lost", "lost.1", 0))
@@ -157,5 +159,28 @@ func TestRenameBesideWriteAndLinkReportsNoDamage(t *testing.T) {
 		require.NoError(s, err)
 		require.Empty(s, result, "the rename must wait for the recall")
 		require.NoError(s, <-result)
+	})
+}
+
+// The lost write supersedes only the first block, which the append does not read.
+func TestAppendThroughNewDescriptorRequiresOwnCommits(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		s.createInOtherShard(simcluster.VolumeName, "log", make([]byte, 3*format.BlockSize))
+		volume := s.openSDKVolume()
+		writeRecord := func(flag int, record string) error {
+			file, err := volume.OpenFile(s.Context(), "log", os.O_WRONLY|flag, 0)
+			require.NoError(s, err)
+			_, err = file.WriteString(record)
+			return errors.Join(err, file.Close())
+		}
+		s.isolateReplica()
+		require.NoError(s, writeRecord(0, "lost"))
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		require.ErrorContains(s, writeRecord(os.O_APPEND, "next"), "which this client wrote")
+		require.NoError(s, writeRecord(os.O_TRUNC, "first"))
+		require.NoError(s, writeRecord(os.O_APPEND, "second"))
+		s.requireFiles(s.volume, map[string][]byte{"log": []byte("firstsecond")})
 	})
 }

@@ -35,7 +35,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 	if required := request.RequiredGeneration; required != 0 && !IncludesVersion(buildHistory(e.record), &wire.ContentsVersion{Generation: required}) {
-		return nil, errcode.New(errcode.DataMissing, "force-rejoin has lost generation %d of file %s, which this descriptor wrote; open the file and write it again", required, key.File)
+		return nil, errcode.New(errcode.DataMissing, "force-rejoin has lost generation %d of file %s, which this client wrote; open the file with O_TRUNC or remove it, and write it again", required, key.File)
 	}
 	if err := e.checkNotFrozen(); err != nil {
 		return nil, err
