@@ -9,7 +9,7 @@ Naming the device without a signature was rejected, because an operator can list
 | ID | Verdict | Evidence (details in `bugs/`) |
 | --- | --- | --- |
 | known13-edge | Fixed | `TestAppendWithoutEdgeBlockDoesNotRevealAlignment` |
-| trace9 | Fixed for a session's lease; open for a client that has no session yet | `TestNewlyOpenedFileSurvivesRemovalDuringPartition` |
+| trace9 | Fixed for a session's lease. Without a session and without a trash, a read gets a clear error. | `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, `TestFirstOpenSurvivesRemovalDuringPartition` |
 | admin3 | Fixed | `TestResumedRestoreReplacesLostBlocks` |
 | oper10, sec3 | Fixed | `TestAdministratorWhoseRevocationWasLostCannotConfirm`, `TestStorageServerRefusesRevokedOperatorAfterRestartInOutage` |
 | lead7 | Fixed; no fix for rescue commands | `TestCutOffServerRefusesRevokedAdministrator` |

@@ -47,6 +47,12 @@ func (c *Client) newVolume(opened *session.Volume) *Volume {
 // CheckWritable fails with PermissionDenied if v is a snapshot or the member is a reader.
 func (v *Volume) CheckWritable(ctx context.Context) error { return v.opened.CheckWritable(ctx) }
 
+// EnsureSession opens a session for the client, unless it has one that was renewed lately.
+func (v *Volume) EnsureSession(ctx context.Context) error {
+	_, err := v.opened.Client.GetSessionID(ctx)
+	return err
+}
+
 // EnableSessionRecovery lets the volume's state outlast a session that expires, as during a laptop's
 // suspension (journal/session-recovery.md). The locks on a file pass to the next session unless another
 // client has locked that file meanwhile, and open files are kept for wire.HoldRetention. It is for

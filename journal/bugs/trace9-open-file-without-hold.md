@@ -26,7 +26,9 @@ exceed the bounds that the tests of flapping leaders put on one.
 
 **Cost.** A cluster with thousands of laptops nearly always has a silent session, and frees space 10 s later. A new leader that finds unlinked files then refuses takeovers for as long.
 
-**Limits.** A client that has not mutated yet still loses the file after a pause of 13 s, probably because it has no session whose silence could be seen.
+A client that had not mutated yet still lost the file after a pause of 13 s, because it had no session whose silence could be seen. An open for writing now starts one, which its first write needs anyway.
+
+**Limits.** A reader without a session relies on the trash: with a retention of 0, its read after such a pause fails with "file was deleted".
 A failover or outage of the cluster group can keep a silent session alive for over 20 s. Its lease of 15 s has ended by then, and the call fails with "file was deleted".
 
 **Test.** `TestNewlyOpenedFileSurvivesRemovalDuringPartition`, which failed before.

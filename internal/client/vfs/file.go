@@ -70,6 +70,13 @@ func (v *Volume) OpenFile(ctx context.Context, path string, flag int, permission
 	if flag&os.O_TRUNC != 0 && !allowsWriting(flag) {
 		return nil, errcode.New(errcode.InvalidArgument, "flag has O_TRUNC without O_WRONLY or O_RDWR")
 	}
+	// Until the file has a hold, only the silence of a session keeps it writable after a removal. A reader, which must
+	// work without a commit, relies on the trash.
+	if allowsWriting(flag) {
+		if err := v.tree.EnsureSession(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		info, isCreated, err := v.findOrCreate(ctx, path, flag, permissions)
 		if err != nil {
