@@ -21,5 +21,7 @@ Servers learn nothing new, but the session now stays in the file's record. Backu
 - Any recovery between the two generations counted as a change. The first commit after a recovery skips 2^32 generations, so a descriptor that was opened
   after it failed at its second write. A run now covers a recovery if it starts exactly at the surviving generation.
 - A combined commit with one session counted as the combiner's own, even if that session was another client's. A test missed a foreign append in 1 of 4 runs.
+- The replies seemed enough to join the runs of successive sessions. But a reply can be lost, and the record of a file is evicted after 16,384 others, so a lone mount took its
+  own commits for foreign once its session had expired. The client now remembers its last 1,024 session IDs, and records such a run from any state that it sees.
 
 Tests: `foreign_change_test.go`, `TestCombinedCommitIsOwnOnlyIfAllItsOperationsAre`, `TestLossOfOwnCommitIsAForeignChange`.

@@ -36,8 +36,6 @@ type ownChanges struct {
 	mutex sync.Mutex
 	// runs have no foreign change. They are ascending, and no two are adjacent.
 	runs []generationRun
-	// sessionID has sent the last commit.
-	sessionID uint64
 	// pending has a channel for each commit that awaits its reply, which closes it.
 	pending []chan struct{}
 }
@@ -57,7 +55,7 @@ func (c *ownChanges) beginCommit(request *wire.CommitRequest) (finish func(*wire
 	finished := make(chan struct{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sessionID, c.pending = request.Operation.Session, append(c.pending, finished)
+	c.pending = append(c.pending, finished)
 	return func(reply *wire.CommitResponse) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -98,10 +96,16 @@ func (c *ownChanges) includesRun(expected generationRun) (isIncluded bool, pendi
 	return false, slices.Clone(c.pending)
 }
 
-func (c *ownChanges) getSessionID() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.sessionID
+// noteEndedSessionRun records the newest run of state if an ended session of this client has made it. The next commit
+// replaces it in the file's state, and its replies may have been lost, or evicted from engine.ownChanges.
+func (s *Store) noteEndedSessionRun(id format.FileID, state Info) {
+	if client := s.volume.Client; state.writerSession == client.GetLastSessionID() || !client.IsOwnSession(state.writerSession) {
+		return
+	}
+	changes := s.getOwnChanges(id)
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	changes.addRun(generationRun{state.previousWriterGeneration, state.GetPlaintextGeneration()})
 }
 
 // HasForeignChange reports whether another client or a recovery may have changed the file between sinceGeneration, a
@@ -112,8 +116,9 @@ func (s *Store) HasForeignChange(ctx context.Context, id format.FileID, sinceGen
 	if unattributed.last <= sinceGeneration {
 		return unattributed.last != sinceGeneration, nil
 	}
+	s.noteEndedSessionRun(id, current)
 	changes := s.getOwnChanges(id)
-	if writer := current.writerSession; writer != 0 && (writer == s.volume.Client.GetLastSessionID() || writer == changes.getSessionID()) {
+	if s.volume.Client.IsOwnSession(current.writerSession) {
 		newest := generationRun{current.previousWriterGeneration, unattributed.last}
 		if newest.previous <= sinceGeneration {
 			return !newest.includes(unattributed), nil

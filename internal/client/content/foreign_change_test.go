@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -141,5 +142,27 @@ func TestLostReplyIsNoForeignChange(t *testing.T) {
 		require.False(t, f.hasForeignChange())
 		require.NoError(t, f.writeIfPrivate(3, 0))
 		require.Equal(t, f.sinceGeneration+3, f.getInfo().GetPlaintextGeneration())
+	})
+}
+
+func TestCommitOfExpiredSessionWithoutReplyIsNoForeignChange(t *testing.T) {
+	var network atomic.Pointer[simnet.Net]
+	isolateOwner := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isCommit := request.(*wire.CommitRequest); isCommit {
+			if armed := network.Swap(nil); armed != nil {
+				armed.Isolate("owner")
+			}
+		}
+	}
+	simcluster.Run(t, simcluster.Options{Observe: isolateOwner}, func(t *testing.T, cluster *simcluster.Cluster) {
+		f := newWatchedFile(t, cluster)
+		network.Store(cluster.Net)
+		require.ErrorIs(t, f.writeIfPrivate(1, 0), errcode.OutcomeUnknown)
+		cluster.Net.ResetConnections("owner")
+		cluster.Net.Heal()
+		require.NoError(t, f.owner.WriteAt(t.Context(), f.id, []byte{2}, 1))
+		require.Equal(t, f.sinceGeneration+2, f.getInfo().GetPlaintextGeneration())
+		require.False(t, f.hasForeignChange())
+		require.NoError(t, f.writeIfPrivate(3, 0))
 	})
 }

@@ -207,6 +207,7 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 // queued ones of others to start, uploads the draft and commits it. If the shard cannot use the upload, it repeats
 // that here, because a new attempt would give up the lease.
 func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []mutation) (outcome, error) {
+	t.file.store.noteEndedSessionRun(t.file.ID, start.state.Info)
 	if err := t.checkCondition(ctx, start.state); err != nil {
 		return outcome{}, err
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 
 // renewalsPerTimeout is how often a session is renewed within its timeout.
 const renewalsPerTimeout = 5
+
+// maxRememberedSessions bounds sessionKeeper.openedIDs.
+const maxRememberedSessions = 1024
 
 // session is the immutable result of one opening or renewal.
 type session struct {
@@ -38,6 +42,8 @@ func (s *session) isFresh(wallTime time.Time) bool {
 type sessionKeeper struct {
 	client  *Client
 	current atomic.Pointer[session]
+	// openedIDs has the IDs of the newest sessions, ascending. A stored slice is immutable.
+	openedIDs atomic.Pointer[[]uint64]
 	// renewal admits one opening or renewal at a time, and guards isRenewing and connection.
 	renewal    *semaphore.Weighted
 	isRenewing bool
@@ -46,7 +52,9 @@ type sessionKeeper struct {
 }
 
 func newSessionKeeper(client *Client) *sessionKeeper {
-	return &sessionKeeper{client: client, renewal: semaphore.NewWeighted(1)}
+	keeper := &sessionKeeper{client: client, renewal: semaphore.NewWeighted(1)}
+	keeper.openedIDs.Store(new([]uint64))
+	return keeper
 }
 
 // GetSessionID returns the ID of a session that was recently confirmed to be alive. Later sessions have higher IDs.
@@ -68,6 +76,12 @@ func (c *Client) GetSessionID(ctx context.Context) (uint64, error) {
 func (c *Client) IsSessionFresh(id uint64) bool {
 	current := c.sessions.current.Load()
 	return current != nil && current.id == id && current.isFresh(c.config.WallClock())
+}
+
+// IsOwnSession reports whether this client has opened the session id, which may have ended.
+func (c *Client) IsOwnSession(id uint64) bool {
+	_, isFound := slices.BinarySearch(*c.sessions.openedIDs.Load(), id)
+	return isFound
 }
 
 // renew extends the observed session, or opens a new one if there is none or it has expired. It does
@@ -96,6 +110,10 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 		return err
 	}
 	renewed := &session{id: reply.Id, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
+	if ids := *k.openedIDs.Load(); !k.client.IsOwnSession(renewed.id) {
+		ids = slices.Concat(ids[max(0, len(ids)+1-maxRememberedSessions):], []uint64{renewed.id})
+		k.openedIDs.Store(&ids)
+	}
 	// A session that a shard refused during the call stays discarded.
 	if !k.current.CompareAndSwap(observed, renewed) {
 		return nil
