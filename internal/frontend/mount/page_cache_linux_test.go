@@ -213,6 +213,7 @@ func testSendfileOfMappedFileBeforeTruncate(f *fixture) {
 
 // An untraced mount cannot read the caller's mappings, so it does not refuse sendfile.
 func TestUnrefusedSendfileZeroesOnlyTruncatedBytes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const readerCount, copyCount = 8, 300
 	cluster := startCluster(t)

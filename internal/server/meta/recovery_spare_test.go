@@ -58,11 +58,16 @@ func TestFileFromSpareWithLostWritesReplacesNoOtherFile(t *testing.T) {
 		require.NoError(s, err)
 		require.Equal(s, "old", string(contents))
 
-		// A write needs the edge block, which the lost commit has superseded.
-		require.ErrorIs(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0), blindfs.ErrDataMissing)
-		require.NoError(s, s.volume.Truncate(s.Context(), id, 0))
-		require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
+		// A write needs the edge block, which the lost commit has superseded. Storage may have deleted it since.
+		if err := s.volume.WriteAt(s.Context(), id, []byte("new"), 0); err != nil {
+			require.ErrorIs(s, err, blindfs.ErrDataMissing)
+			require.NoError(s, s.volume.Truncate(s.Context(), id, 0))
+			require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
+		}
 		require.NoError(s, volume.Rename(s.Context(), "unused", "file"))
+		contents, err = volume.ReadFile(s.Context(), "file")
+		require.NoError(s, err)
+		require.Equal(s, "new", string(contents))
 	})
 }
 

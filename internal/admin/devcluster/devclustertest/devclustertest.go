@@ -44,7 +44,6 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	path := filepath.Join(buildDirectory, "blindfs")
 	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/blindfs/blindfs/cmd/blindfs")
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
