@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
+// The race is repeated until it is lost.
 func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	if os.Geteuid() != 0 {
@@ -25,13 +26,13 @@ func TestCreationLosesTwoRacesToSymlinks(t *testing.T) {
 	paused := startMount(t, cluster, "--leases", "off") // A lease would make mount B wait.
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
 	var err error
-	for attempt := 0; attempt < 10 && err == nil; attempt++ {
+	for attempt, deadline := 0, time.Now().Add(2*time.Minute); err == nil && time.Now().Before(deadline); attempt++ {
 		err = f.createBetweenSymlinks(paused, fmt.Sprint("name", attempt))
 	}
 	if err != nil {
 		require.ErrorIs(t, err, unix.ESTALE)
 	}
-	knownbug.ExpectIntermittentFailure(t, "known39-creation", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectFailure(t, "known39-creation", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // createBetweenSymlinks opens name with O_CREAT on mount A, which runs in short steps. Between them, mount B

@@ -58,5 +58,5 @@ func TestIdleMountWithMappingSendsLittle(t *testing.T) {
 	initialCount := getWrittenByteCount()
 	time.Sleep(intervalSeconds * time.Second)
 	byteCount := getWrittenByteCount() - initialCount
-	knownbug.ExpectIntermittentFailure(t, "map2", func(t require.TestingT) { require.Less(t, byteCount, intervalSeconds*maxBytesPerSecond) })
+	knownbug.ExpectFailure(t, "map2", func(t require.TestingT) { require.Less(t, byteCount, intervalSeconds*maxBytesPerSecond) })
 }

@@ -124,33 +124,62 @@ func testMutexInSharedMapping(f *fixture) {
 	require.Equal(f, 1, holderCount)
 }
 
-// copyLargeLog copies a log that is larger than what one call copies, and starts its appenders after startCallCount
-// calls. Programs fall back to read only before the first byte.
-func (f *fixture) copyLargeLog(t require.TestingT, startCallCount int) {
+// The log is larger than what one call copies. Programs fall back to read only before the first byte.
+func testCopyOfLargeGrowingLog(f *fixture) {
+	skipUnlessMountsMayTrace(f.T)
 	const initialSize, maxCallCount = 17 << 20, 50
 	require.NoError(f, f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE).Truncate(initialSize))
 	source, destination := f.openFile(f.onA("log"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
+	for range 4 {
+		log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+		f.repeatCalls(func() error { return writeWithFlags(log, "record\n", 0, 0) })
+	}
 	for byteCount, callCount := -1, 0; byteCount != 0; callCount++ {
-		for index := 0; index < 4 && callCount == startCallCount; index++ {
-			log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
-			f.repeatCalls(func() error { return writeWithFlags(log, "record\n", 0, 0) })
-		}
-		require.Less(t, callCount, maxCallCount)
+		require.Less(f, callCount, maxCallCount)
 		var err error
-		if byteCount, err = unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0); callCount == 0 && errors.Is(err, unix.EINVAL) {
+		if byteCount, err = copyToEnd(source, destination); callCount == 0 && errors.Is(err, unix.EINVAL) {
 			return
 		}
-		require.NoError(t, err, "call %d", callCount)
+		require.NoError(f, err, "call %d", callCount)
 	}
 }
 
-func testCopyOfLargeGrowingLog(f *fixture) {
-	skipUnlessMountsMayTrace(f.T)
-	f.copyLargeLog(f, 0)
+func copyToEnd(source, destination *os.File) (byteCount int, err error) {
+	return unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, 1<<30, 0)
 }
 
+// The log grows during each call but the first, after the kernel has cut the call at its size. The call then waits for
+// the destination's lock, whose holder is a write from a page of a stopped mount.
 func testCopyOfLogThatStartsToGrow(f *fixture) {
-	knownbug.ExpectIntermittentFailure(f, "known40-copy", func(t require.TestingT) { f.copyLargeLog(t, 1) })
+	skipUnlessMountsMayTrace(f.T)
+	const maxCallCount = 20
+	paused := startMount(f.T, f.cluster)
+	pagePath := filepath.Join(paused.path, f.directory, "page")
+	f.writeFile(pagePath, "x")
+	page := f.mapShared(f.openFile(pagePath, os.O_RDWR), 1)
+	f.writeFile(f.onA("log"), "header")
+	source, destination := f.openFile(f.onA("log"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
+	lockHolder := f.openFile(f.onA("copy"), os.O_WRONLY)
+	_, err := copyToEnd(source, destination)
+	require.NoError(f, err)
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+	f.writeString(log, "record\n")
+	for callCount := 0; callCount < maxCallCount && err == nil; callCount++ {
+		f.openFile(pagePath, os.O_RDONLY) // This drops the page.
+		writeResult, copyResult := make(chan error, 1), make(chan error, 1)
+		f.runWhileStopped(paused.command.Process.Pid, func() {
+			go func() { _, err := unix.Writev(int(lockHolder.Fd()), [][]byte{page}); writeResult <- err }()
+			waitUntil(f.T, "the write is blocked", func() bool { return f.countThreadsInCall(unix.SYS_WRITEV) > 0 })
+			go func() { _, err := copyToEnd(source, destination); copyResult <- err }()
+			waitUntil(f.T, "the copy is blocked", func() bool { return f.countThreadsInCall(unix.SYS_COPY_FILE_RANGE) > 0 })
+			f.writeString(log, "record\n")
+		})
+		require.NoError(f, <-writeResult)
+		if err = <-copyResult; err != nil {
+			require.ErrorIs(f, err, unix.EINVAL)
+		}
+	}
+	knownbug.ExpectFailure(f, "known40-copy", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func testSendfileOfUnchangedFile(f *fixture) {
@@ -177,7 +206,28 @@ func testSendfileAfterOverwrite(f *fixture) {
 func testSendfileOfLog(f *fixture) {
 	f.writeString(f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND), "record")
 	_, err := copyWithSendfile(f.onA("log"), filepath.Join(f.TempDir(), "copy"))
-	knownbug.ExpectIntermittentFailure(f, "known40-sendfile", func(t require.TestingT) { require.NoError(t, err) })
+	if !f.isSendfileCached() {
+		require.NoError(f, err)
+		return
+	}
+	knownbug.ExpectFailure(f, "known40-sendfile", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// isSendfileCached reports whether this kernel's sendfile uses the page cache.
+func (f *fixture) isSendfileCached() bool {
+	f.writeFile(f.onA("cached"), "contents")
+	file := f.openFile(f.onA("cached"), os.O_RDONLY)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+	require.NoError(f, err)
+	defer func() { require.NoError(f, unix.Munmap(mapping)) }()
+	var isCached bool
+	for attempt := 0; attempt < 10 && !isCached; attempt++ { // The mount evicts the page after 250 ms.
+		_, err = file.Seek(0, io.SeekStart)
+		require.NoError(f, err)
+		require.Equal(f, "contents", f.sendToPipe(file)())
+		isCached = f.countResidentPages(mapping) == 1
+	}
+	return isCached
 }
 
 // sendToPipe queues source in a pipe with sendfile, or with read if that is refused. receive empties the pipe.

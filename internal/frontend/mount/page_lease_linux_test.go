@@ -195,7 +195,7 @@ func testAppendKeepsOtherPages(f *fixture) {
 	_, mapping := f.mapResidentOnB(repeatByte('.', 2*os.Getpagesize()))
 	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "record")
 	residentCount := f.countResidentPages(mapping[:1])
-	knownbug.ExpectIntermittentFailure(f, "map2", func(t require.TestingT) { require.Equal(t, 1, residentCount) })
+	knownbug.ExpectFailure(f, "map2", func(t require.TestingT) { require.Equal(t, 1, residentCount) })
 }
 
 // runWhileStopped calls function while a process is stopped.

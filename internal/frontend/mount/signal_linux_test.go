@@ -43,6 +43,7 @@ func TestKilledMountExitsDuringInvalidation(t *testing.T) {
 	})
 }
 
+// Whether the bug shows depends on the kernel: it does on Linux 6.12, and not on 7.3.
 func TestMountThatIsKilledWithItsWatchdogExits(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runDuringInvalidation(t, func(killed *mountProcess, _ <-chan error) {

@@ -97,8 +97,9 @@ func checkTruncateBesideOneChange(f *fixture, volume *blindfs.Volume, namePrefix
 	require.Equal(f, "new", readFile(f.T, descriptorPath))
 }
 
+// checkTruncateBesideRepeatedChanges runs for 2 s, and then until a call has lost two races.
 func checkTruncateBesideRepeatedChanges(f *fixture, volume *blindfs.Volume) {
-	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Minute)
 	var replacer sync.WaitGroup
 	defer replacer.Wait()
 	defer cancel()
@@ -111,12 +112,12 @@ func checkTruncateBesideRepeatedChanges(f *fixture, volume *blindfs.Volume) {
 		}
 	})
 	staleCount := 0
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for startTime := time.Now(); ctx.Err() == nil && (staleCount == 0 || time.Since(startTime) < 2*time.Second); time.Sleep(20 * time.Millisecond) {
 		if err := os.WriteFile(f.onA("busy"), nil, 0o644); errors.Is(err, unix.ESTALE) {
 			staleCount++
 		} else {
 			require.NoError(f, err)
 		}
 	}
-	knownbug.ExpectIntermittentFailure(f, "trace3", func(t require.TestingT) { require.Zero(t, staleCount) })
+	knownbug.ExpectFailure(f, "trace3", func(t require.TestingT) { require.Zero(t, staleCount) })
 }
