@@ -44,6 +44,9 @@ because `FOPEN_PARALLEL_DIRECT_WRITES` lets both share the inode's lock. On ext4
 Nothing marks a last request that is full, so the wait ends 100 ms after a reply. The waiting write also requests the exclusive lock. Later calls queue behind that, and its grant proves that the
 call has returned. A request that continues the call before the grant is refused, so a stall gives a short count and no mix. A new call at that offset that takes the lock before the woken probe is refused too.
 
+The cost falls on overlapping writers. In one run each on a loaded machine, four fio jobs that overwrote the same 16 MiB through `io_uring` wrote 81 MiB/s instead of 141 in sequence, and 98 instead of 114 at random.
+No call was short or refused.
+
 A request of 256 small buffers cannot be told from a small write, so treating it as a part would delay every overlapping `io_uring` write. Such calls can still mix.
 
 ## Wrong guesses
