@@ -204,6 +204,9 @@ func (c *Client) GetRoundTrip() time.Duration {
 	return shortest
 }
 
+// GetLeaderAddress returns the server that last answered for group, or a guess.
+func (c *Client) GetLeaderAddress(group uint32) string { return c.getLeader(group) }
+
 // GetLeaderStatus returns the status of the connection to the server that last answered for group.
 func (c *Client) GetLeaderStatus(group uint32) rpc.ServerStatus {
 	return c.getStatus(c.getLeader(group))

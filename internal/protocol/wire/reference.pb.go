@@ -272,6 +272,107 @@ func (x *ReadChangesResponse) GetNewestIndex() uint64 {
 	return 0
 }
 
+// WatchFeedsRequest reads the feeds of all shards that one metadata server leads. The response follows once one of
+// them has a record after its cursor, or after a few seconds. Changes are read linearizably, but their absence is
+// not. It needs feature level 3.
+type WatchFeedsRequest struct {
+	state protoimpl.MessageState    `protogen:"open.v1"`
+	Feeds []*WatchFeedsRequest_Feed `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// Only changes to these placement groups are returned.
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchFeedsRequest) Reset() {
+	*x = WatchFeedsRequest{}
+	mi := &file_reference_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchFeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchFeedsRequest) ProtoMessage() {}
+
+func (x *WatchFeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchFeedsRequest.ProtoReflect.Descriptor instead.
+func (*WatchFeedsRequest) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WatchFeedsRequest) GetFeeds() []*WatchFeedsRequest_Feed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+func (x *WatchFeedsRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type WatchFeedsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the request's feeds.
+	Results       []*WatchFeedsResponse_Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchFeedsResponse) Reset() {
+	*x = WatchFeedsResponse{}
+	mi := &file_reference_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchFeedsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchFeedsResponse) ProtoMessage() {}
+
+func (x *WatchFeedsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchFeedsResponse.ProtoReflect.Descriptor instead.
+func (*WatchFeedsResponse) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WatchFeedsResponse) GetResults() []*WatchFeedsResponse_Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // ListGroupRequest lists the ranges of one placement group that a shard references. It is read
 // linearizably.
 type ListGroupRequest struct {
@@ -285,7 +386,7 @@ type ListGroupRequest struct {
 
 func (x *ListGroupRequest) Reset() {
 	*x = ListGroupRequest{}
-	mi := &file_reference_proto_msgTypes[3]
+	mi := &file_reference_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +398,7 @@ func (x *ListGroupRequest) String() string {
 func (*ListGroupRequest) ProtoMessage() {}
 
 func (x *ListGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[3]
+	mi := &file_reference_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +411,7 @@ func (x *ListGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupRequest.ProtoReflect.Descriptor instead.
 func (*ListGroupRequest) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{3}
+	return file_reference_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListGroupRequest) GetShard() uint32 {
@@ -348,7 +449,7 @@ type ListGroupResponse struct {
 
 func (x *ListGroupResponse) Reset() {
 	*x = ListGroupResponse{}
-	mi := &file_reference_proto_msgTypes[4]
+	mi := &file_reference_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +461,7 @@ func (x *ListGroupResponse) String() string {
 func (*ListGroupResponse) ProtoMessage() {}
 
 func (x *ListGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[4]
+	mi := &file_reference_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +474,7 @@ func (x *ListGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupResponse.ProtoReflect.Descriptor instead.
 func (*ListGroupResponse) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{4}
+	return file_reference_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListGroupResponse) GetRanges() []*FragmentRange {
@@ -410,7 +511,7 @@ type ResolveFragmentsRequest struct {
 
 func (x *ResolveFragmentsRequest) Reset() {
 	*x = ResolveFragmentsRequest{}
-	mi := &file_reference_proto_msgTypes[5]
+	mi := &file_reference_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +523,7 @@ func (x *ResolveFragmentsRequest) String() string {
 func (*ResolveFragmentsRequest) ProtoMessage() {}
 
 func (x *ResolveFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[5]
+	mi := &file_reference_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +536,7 @@ func (x *ResolveFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ResolveFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{5}
+	return file_reference_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveFragmentsRequest) GetShard() uint32 {
@@ -462,7 +563,7 @@ type ResolveFragmentsResponse struct {
 
 func (x *ResolveFragmentsResponse) Reset() {
 	*x = ResolveFragmentsResponse{}
-	mi := &file_reference_proto_msgTypes[6]
+	mi := &file_reference_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +575,7 @@ func (x *ResolveFragmentsResponse) String() string {
 func (*ResolveFragmentsResponse) ProtoMessage() {}
 
 func (x *ResolveFragmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[6]
+	mi := &file_reference_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +588,7 @@ func (x *ResolveFragmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFragmentsResponse.ProtoReflect.Descriptor instead.
 func (*ResolveFragmentsResponse) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{6}
+	return file_reference_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResolveFragmentsResponse) GetResolutions() []*ResolveFragmentsResponse_Resolution {
@@ -511,7 +612,7 @@ type GetGroupDigestRequest struct {
 
 func (x *GetGroupDigestRequest) Reset() {
 	*x = GetGroupDigestRequest{}
-	mi := &file_reference_proto_msgTypes[7]
+	mi := &file_reference_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +624,7 @@ func (x *GetGroupDigestRequest) String() string {
 func (*GetGroupDigestRequest) ProtoMessage() {}
 
 func (x *GetGroupDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[7]
+	mi := &file_reference_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +637,7 @@ func (x *GetGroupDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupDigestRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupDigestRequest) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{7}
+	return file_reference_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetGroupDigestRequest) GetShard() uint32 {
@@ -570,7 +671,7 @@ type GetGroupDigestResponse struct {
 
 func (x *GetGroupDigestResponse) Reset() {
 	*x = GetGroupDigestResponse{}
-	mi := &file_reference_proto_msgTypes[8]
+	mi := &file_reference_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +683,7 @@ func (x *GetGroupDigestResponse) String() string {
 func (*GetGroupDigestResponse) ProtoMessage() {}
 
 func (x *GetGroupDigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[8]
+	mi := &file_reference_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +696,7 @@ func (x *GetGroupDigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupDigestResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupDigestResponse) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{8}
+	return file_reference_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetGroupDigestResponse) GetDigest() uint64 {
@@ -603,6 +704,112 @@ func (x *GetGroupDigestResponse) GetDigest() uint64 {
 		return *x.Digest
 	}
 	return 0
+}
+
+type WatchFeedsRequest_Feed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchFeedsRequest_Feed) Reset() {
+	*x = WatchFeedsRequest_Feed{}
+	mi := &file_reference_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchFeedsRequest_Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchFeedsRequest_Feed) ProtoMessage() {}
+
+func (x *WatchFeedsRequest_Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchFeedsRequest_Feed.ProtoReflect.Descriptor instead.
+func (*WatchFeedsRequest_Feed) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *WatchFeedsRequest_Feed) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WatchFeedsRequest_Feed) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+type WatchFeedsResponse_Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the feed has no news, or is declined.
+	Page *ReadChangesResponse `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The server does not lead the shard, or cannot read it. The caller uses ReadChanges.
+	IsDeclined    bool `protobuf:"varint,2,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchFeedsResponse_Result) Reset() {
+	*x = WatchFeedsResponse_Result{}
+	mi := &file_reference_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchFeedsResponse_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchFeedsResponse_Result) ProtoMessage() {}
+
+func (x *WatchFeedsResponse_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_reference_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchFeedsResponse_Result.ProtoReflect.Descriptor instead.
+func (*WatchFeedsResponse_Result) Descriptor() ([]byte, []int) {
+	return file_reference_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *WatchFeedsResponse_Result) GetPage() *ReadChangesResponse {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *WatchFeedsResponse_Result) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
 }
 
 type ResolveFragmentsRequest_Fragment struct {
@@ -616,7 +823,7 @@ type ResolveFragmentsRequest_Fragment struct {
 
 func (x *ResolveFragmentsRequest_Fragment) Reset() {
 	*x = ResolveFragmentsRequest_Fragment{}
-	mi := &file_reference_proto_msgTypes[9]
+	mi := &file_reference_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +835,7 @@ func (x *ResolveFragmentsRequest_Fragment) String() string {
 func (*ResolveFragmentsRequest_Fragment) ProtoMessage() {}
 
 func (x *ResolveFragmentsRequest_Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[9]
+	mi := &file_reference_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +848,7 @@ func (x *ResolveFragmentsRequest_Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveFragmentsRequest_Fragment.ProtoReflect.Descriptor instead.
 func (*ResolveFragmentsRequest_Fragment) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{5, 0}
+	return file_reference_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ResolveFragmentsRequest_Fragment) GetRange() *FragmentRange {
@@ -671,7 +878,7 @@ type ResolveFragmentsResponse_Resolution struct {
 
 func (x *ResolveFragmentsResponse_Resolution) Reset() {
 	*x = ResolveFragmentsResponse_Resolution{}
-	mi := &file_reference_proto_msgTypes[10]
+	mi := &file_reference_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +890,7 @@ func (x *ResolveFragmentsResponse_Resolution) String() string {
 func (*ResolveFragmentsResponse_Resolution) ProtoMessage() {}
 
 func (x *ResolveFragmentsResponse_Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_reference_proto_msgTypes[10]
+	mi := &file_reference_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +903,7 @@ func (x *ResolveFragmentsResponse_Resolution) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ResolveFragmentsResponse_Resolution.ProtoReflect.Descriptor instead.
 func (*ResolveFragmentsResponse_Resolution) Descriptor() ([]byte, []int) {
-	return file_reference_proto_rawDescGZIP(), []int{6, 0}
+	return file_reference_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ResolveFragmentsResponse_Resolution) GetPending() bool {
@@ -735,7 +942,19 @@ const file_reference_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
 	"\atrimmed\x18\x04 \x01(\bR\atrimmed\x12!\n" +
-	"\fnewest_index\x18\x05 \x01(\x04R\vnewestIndex\"]\n" +
+	"\fnewest_index\x18\x05 \x01(\x04R\vnewestIndex\"\x98\x01\n" +
+	"\x11WatchFeedsRequest\x125\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x1f.blindfs.WatchFeedsRequest.FeedR\x05feeds\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a4\n" +
+	"\x04Feed\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xaf\x01\n" +
+	"\x12WatchFeedsResponse\x12<\n" +
+	"\aresults\x18\x01 \x03(\v2\".blindfs.WatchFeedsResponse.ResultR\aresults\x1a[\n" +
+	"\x06Result\x120\n" +
+	"\x04page\x18\x01 \x01(\v2\x1c.blindfs.ReadChangesResponseR\x04page\x12\x1f\n" +
+	"\vis_declined\x18\x02 \x01(\bR\n" +
+	"isDeclined\"]\n" +
 	"\x10ListGroupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -781,37 +1000,44 @@ func file_reference_proto_rawDescGZIP() []byte {
 }
 
 var file_reference_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reference_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reference_proto_goTypes = []any{
 	(Change_Kind)(0),                            // 0: blindfs.Change.Kind
 	(*Change)(nil),                              // 1: blindfs.Change
 	(*ReadChangesRequest)(nil),                  // 2: blindfs.ReadChangesRequest
 	(*ReadChangesResponse)(nil),                 // 3: blindfs.ReadChangesResponse
-	(*ListGroupRequest)(nil),                    // 4: blindfs.ListGroupRequest
-	(*ListGroupResponse)(nil),                   // 5: blindfs.ListGroupResponse
-	(*ResolveFragmentsRequest)(nil),             // 6: blindfs.ResolveFragmentsRequest
-	(*ResolveFragmentsResponse)(nil),            // 7: blindfs.ResolveFragmentsResponse
-	(*GetGroupDigestRequest)(nil),               // 8: blindfs.GetGroupDigestRequest
-	(*GetGroupDigestResponse)(nil),              // 9: blindfs.GetGroupDigestResponse
-	(*ResolveFragmentsRequest_Fragment)(nil),    // 10: blindfs.ResolveFragmentsRequest.Fragment
-	(*ResolveFragmentsResponse_Resolution)(nil), // 11: blindfs.ResolveFragmentsResponse.Resolution
-	(*FragmentRange)(nil),                       // 12: blindfs.FragmentRange
-	(*OperationID)(nil),                         // 13: blindfs.OperationID
+	(*WatchFeedsRequest)(nil),                   // 4: blindfs.WatchFeedsRequest
+	(*WatchFeedsResponse)(nil),                  // 5: blindfs.WatchFeedsResponse
+	(*ListGroupRequest)(nil),                    // 6: blindfs.ListGroupRequest
+	(*ListGroupResponse)(nil),                   // 7: blindfs.ListGroupResponse
+	(*ResolveFragmentsRequest)(nil),             // 8: blindfs.ResolveFragmentsRequest
+	(*ResolveFragmentsResponse)(nil),            // 9: blindfs.ResolveFragmentsResponse
+	(*GetGroupDigestRequest)(nil),               // 10: blindfs.GetGroupDigestRequest
+	(*GetGroupDigestResponse)(nil),              // 11: blindfs.GetGroupDigestResponse
+	(*WatchFeedsRequest_Feed)(nil),              // 12: blindfs.WatchFeedsRequest.Feed
+	(*WatchFeedsResponse_Result)(nil),           // 13: blindfs.WatchFeedsResponse.Result
+	(*ResolveFragmentsRequest_Fragment)(nil),    // 14: blindfs.ResolveFragmentsRequest.Fragment
+	(*ResolveFragmentsResponse_Resolution)(nil), // 15: blindfs.ResolveFragmentsResponse.Resolution
+	(*FragmentRange)(nil),                       // 16: blindfs.FragmentRange
+	(*OperationID)(nil),                         // 17: blindfs.OperationID
 }
 var file_reference_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Change.kind:type_name -> blindfs.Change.Kind
-	12, // 1: blindfs.Change.range:type_name -> blindfs.FragmentRange
+	16, // 1: blindfs.Change.range:type_name -> blindfs.FragmentRange
 	1,  // 2: blindfs.ReadChangesResponse.changes:type_name -> blindfs.Change
-	12, // 3: blindfs.ListGroupResponse.ranges:type_name -> blindfs.FragmentRange
-	10, // 4: blindfs.ResolveFragmentsRequest.fragments:type_name -> blindfs.ResolveFragmentsRequest.Fragment
-	11, // 5: blindfs.ResolveFragmentsResponse.resolutions:type_name -> blindfs.ResolveFragmentsResponse.Resolution
-	12, // 6: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
-	13, // 7: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 3: blindfs.WatchFeedsRequest.feeds:type_name -> blindfs.WatchFeedsRequest.Feed
+	13, // 4: blindfs.WatchFeedsResponse.results:type_name -> blindfs.WatchFeedsResponse.Result
+	16, // 5: blindfs.ListGroupResponse.ranges:type_name -> blindfs.FragmentRange
+	14, // 6: blindfs.ResolveFragmentsRequest.fragments:type_name -> blindfs.ResolveFragmentsRequest.Fragment
+	15, // 7: blindfs.ResolveFragmentsResponse.resolutions:type_name -> blindfs.ResolveFragmentsResponse.Resolution
+	3,  // 8: blindfs.WatchFeedsResponse.Result.page:type_name -> blindfs.ReadChangesResponse
+	16, // 9: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
+	17, // 10: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_reference_proto_init() }
@@ -821,14 +1047,14 @@ func file_reference_proto_init() {
 	}
 	file_common_proto_init()
 	file_storage_proto_init()
-	file_reference_proto_msgTypes[8].OneofWrappers = []any{}
+	file_reference_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reference_proto_rawDesc), len(file_reference_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

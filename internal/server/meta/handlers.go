@@ -24,6 +24,7 @@ func (s *Server) registerHandlers() {
 	wire.UpdateLocks.HandleInline(s.rpcServer, s.handleUpdateLocks)
 	wire.ReadLocks.Handle(s.rpcServer, s.handleReadLocks)
 	wire.ReadChanges.Handle(s.rpcServer, s.handleReadChanges)
+	wire.WatchFeeds.Handle(s.rpcServer, s.handleWatchFeeds)
 	wire.ListGroup.Handle(s.rpcServer, s.handleListGroup)
 	wire.GetGroupDigest.Handle(s.rpcServer, s.handleGetGroupDigest)
 	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)

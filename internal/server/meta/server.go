@@ -77,6 +77,7 @@ type Server struct {
 	relay       *relay.Relay
 	commitTasks workers.Group
 	shareQueues shareQueues
+	feedSignal  feedSignal
 
 	failed     chan error
 	lifetime   context.Context

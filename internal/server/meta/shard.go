@@ -48,6 +48,7 @@ func (s *Server) addShard(group *consensus.Group) {
 	}
 	added.leases = added.newLeaseKeeper()
 	s.shards[layout.Index] = added
+	group.RunAsLeader(func(ctx context.Context) { s.signalFeedNews(ctx, added) })
 	group.RunAsLeader(func(ctx context.Context) {
 		defer added.queues.Reset()
 		s.leadShard(ctx, added)

@@ -109,12 +109,11 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	default:
 		next.followers = slices.Clone(previous.followers)
 	}
-	runningCount := len(next.followers)
-	for shard := uint32(runningCount) + 1; shard <= next.shardCount+next.AddedShardCount; shard++ {
+	for shard := uint32(len(next.followers)) + 1; shard <= next.shardCount+next.AddedShardCount; shard++ {
 		added := newFollower(shard, saved)
 		if previous != nil {
 			// No reconciliation is due, so the feed of a new shard is read from its beginning.
-			added.cursor = 0
+			added.cursor.Store(0)
 			added.markStarted()
 		}
 		next.followers = append(next.followers, added)
@@ -130,7 +129,6 @@ func (s *Server) installAssignment(ctx context.Context, next *assignment) error 
 	if isRecovered {
 		s.groups.markUnreconciled(next.heldGroups...)
 	}
-	s.startFollowers(next.followers[runningCount:])
 	if previous == nil {
 		s.startConvergence()
 	}

@@ -315,7 +315,7 @@ func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
 		overwrite := c.newPut(file, 0, 1)
 		c.putOn(overwrite, "s0", "s1", "s2")
 		require.NoError(c, c.commitPut(overwrite))
-		follower.cursor = mustCall(c, follower.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: follower.shard, Cursor: noCursor}).NewestIndex
+		follower.cursor.Store(mustCall(c, follower.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: follower.shard, Cursor: noCursor}).NewestIndex)
 		follower.lock.Release(1)
 		garbage, err := server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
 		require.NoError(c, err)

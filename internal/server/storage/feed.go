@@ -27,9 +27,11 @@ type follower struct {
 	stopped   chan struct{}
 	lock      *semaphore.Weighted // guards isStarted
 	isStarted bool
-	cursor    uint64 // written with lock and Server.feedLock held
+	cursor    atomic.Uint64 // written with lock and Server.feedLock held
 	// isFailing is set while the last request for changes has failed.
 	isFailing atomic.Bool
+	// isWatchable is set while the last request has reached the end of the feed. isPolled is set during a background followFeed.
+	isWatchable, isPolled atomic.Bool
 }
 
 const (
@@ -44,7 +46,9 @@ func newFollower(shard uint32, saved feedCursors) *follower {
 	if !isSaved {
 		cursor = noCursor
 	}
-	return &follower{shard: shard, started: make(chan struct{}), stopped: make(chan struct{}), lock: semaphore.NewWeighted(1), cursor: cursor}
+	f := &follower{shard: shard, started: make(chan struct{}), stopped: make(chan struct{}), lock: semaphore.NewWeighted(1)}
+	f.cursor.Store(cursor)
+	return f
 }
 
 func (f *follower) markStarted() {
@@ -75,7 +79,7 @@ func (s *Server) pauseFeeds(ctx context.Context, inspect func() error) (feedCurs
 	defer s.feedLock.Release(exclusiveWeight)
 	cursors := feedCursors{}
 	for _, follower := range s.assignment.Load().followers {
-		cursors[follower.shard] = follower.cursor
+		cursors[follower.shard] = follower.cursor.Load()
 	}
 	return cursors, inspect()
 }
@@ -105,37 +109,44 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 		if !slices.Contains(current.followers, f) {
 			return nil
 		}
-		response, err := callMeta(ctx, s, f.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: f.shard, Cursor: f.cursor, Groups: current.heldGroups})
+		response, err := callMeta(ctx, s, f.shard, wire.ReadChanges, &wire.ReadChangesRequest{Shard: f.shard, Cursor: f.cursor.Load(), Groups: current.heldGroups})
 		if f.isFailing.Store(err != nil); err != nil {
 			return err
 		}
-		// The response omits a group that was assigned meanwhile, and may reach past that group's listing.
-		if !slices.Equal(current.heldGroups, s.assignment.Load().heldGroups) {
+		if isApplied, err := s.applyPage(ctx, f, current, response); err != nil {
+			return err
+		} else if !isApplied {
 			continue
 		}
-		if !f.isStarted {
-			if err := s.prepareReplay(ctx, current, response); err != nil {
-				return err
-			}
-		} else if response.Trimmed {
-			s.config.Logger.Warn("change feed was trimmed; reconciling all groups", "shard", f.shard, "cursor", f.cursor, "next_cursor", response.Cursor)
-			// A recovery may have lost the commits behind the queued deletions. The reconciliation finds the real garbage again.
-			if base := format.GetRecoveryBase(1); response.Cursor/base != f.cursor/base {
-				if err := s.deletions.discardBatches(ctx); err != nil {
-					return err
-				}
-			}
-			s.groups.markUnreconciled(current.heldGroups...)
-		}
-		if err := s.advanceCursor(ctx, f, current, response); err != nil {
-			return err
-		}
-		if endIndex = min(endIndex, response.NewestIndex); f.cursor >= endIndex || (!response.More && !response.Trimmed) {
+		if endIndex = min(endIndex, response.NewestIndex); f.cursor.Load() >= endIndex || (!response.More && !response.Trimmed) {
 			break
 		}
 	}
 	f.markStarted()
 	return nil
+}
+
+// applyPage takes the response to a request with the cursor of f and the groups of requested. The caller holds f.lock.
+func (s *Server) applyPage(ctx context.Context, f *follower, requested *assignment, response *wire.ReadChangesResponse) (isApplied bool, err error) {
+	// The response omits a group that was assigned meanwhile, and may reach past that group's listing.
+	if !slices.Equal(requested.heldGroups, s.assignment.Load().heldGroups) {
+		return false, nil
+	}
+	if !f.isStarted {
+		if err := s.prepareReplay(ctx, requested, response); err != nil {
+			return false, err
+		}
+	} else if response.Trimmed {
+		s.config.Logger.Warn("change feed was trimmed; reconciling all groups", "shard", f.shard, "cursor", f.cursor.Load(), "next_cursor", response.Cursor)
+		// A recovery may have lost the commits behind the queued deletions. The reconciliation finds the real garbage again.
+		if base := format.GetRecoveryBase(1); response.Cursor/base != f.cursor.Load()/base {
+			if err := s.deletions.discardBatches(ctx); err != nil {
+				return false, err
+			}
+		}
+		s.groups.markUnreconciled(requested.heldGroups...)
+	}
+	return true, s.advanceCursor(ctx, f, requested, response)
 }
 
 // prepareReplay adapts a response to a cursor that is unset or was saved before a restart.
@@ -166,7 +177,7 @@ func (s *Server) advanceCursor(ctx context.Context, f *follower, current *assign
 	defer s.feedLock.Release(1)
 	err := s.applyChanges(current, response.Changes)
 	if err == nil {
-		f.cursor = response.Cursor
+		f.cursor.Store(response.Cursor)
 	}
 	return err
 }

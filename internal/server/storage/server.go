@@ -182,6 +182,7 @@ func (s *Server) startConvergence() {
 		s.startTask("reconcile groups", s.config.PollInterval, s.reconcileDueGroups)
 	}
 	s.tasks.Go(func() { s.meta.FollowCluster(s.ctx) })
+	s.startTask("follow the feeds", s.config.PollInterval, s.newFeedDispatcher())
 	s.startTask("save feed cursors", cursorSaveInterval, s.newCursorSaver())
 	s.startTask("record the metadata servers", s.config.MaintenanceInterval, s.recordMetaNames)
 	s.startTask("apply deletions", s.config.PollInterval, s.applyDueDeletions)
@@ -211,14 +212,6 @@ func (s *Server) balanceDrives(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (s *Server) startFollowers(followers []*follower) {
-	for _, follower := range followers {
-		s.startTask(fmt.Sprintf("follow shard %d", follower.shard), s.config.PollInterval, func(ctx context.Context) error {
-			return s.followFeed(ctx, follower)
-		})
-	}
 }
 
 // startTask runs task now and then at every interval. It logs the first of consecutive failures.
