@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -100,19 +101,20 @@ type Log struct {
 	// renewalPosition is where the writer goroutine preallocates again.
 	renewalPosition Position
 
-	mutex       failstop.Mutex // never held during I/O
-	batchQueued sync.Cond
-	batchDone   sync.Cond
-	queue       []*batch
-	freeBatches []*batch
-	tail        Position  // of the next record
-	segments    []Segment // ascending
-	spares      []Segment
-	active      *handle // the unsealed segment; only the writer goroutine replaces it
-	handles     *simplelru.LRU[uint64, *handle]
-	usage       Usage
-	err         error
-	closed      bool
+	mutex        failstop.Mutex // never held during I/O
+	batchQueued  sync.Cond
+	batchDone    sync.Cond
+	queue        []*batch
+	freeBatches  []*batch
+	tail         Position  // of the next record
+	segments     []Segment // ascending
+	spares       []Segment
+	active       *handle // the unsealed segment; only the writer goroutine replaces it
+	handles      *simplelru.LRU[uint64, *handle]
+	usage        Usage
+	pendingBytes atomic.Int64 // changed with the mutex held
+	err          error
+	closed       bool
 
 	reserveFiles []reserveFile // by ascending size
 	// reservedTailEnd is the usable size of the tail's segment if that is a reserve file, and else 0.
@@ -160,6 +162,18 @@ func Open(options Options) (*Log, error) {
 // Unless Append returns an error, done is called once the record is durable or has failed. done may
 // be nil. Callbacks run on the writer goroutine in log order, so they must not wait for the log.
 func (l *Log) Append(done func(Position, error), parts ...[]byte) (Position, error) {
+	return l.appendRecord(done, parts, true)
+}
+
+// IsBacklogged reports whether Append would block.
+func (l *Log) IsBacklogged() bool { return l.pendingBytes.Load() >= int64(l.options.MaxPendingBytes) }
+
+// AppendWithoutWaiting is Append for a caller that has checked IsBacklogged.
+func (l *Log) AppendWithoutWaiting(done func(Position, error), parts ...[]byte) (Position, error) {
+	return l.appendRecord(done, parts, false)
+}
+
+func (l *Log) appendRecord(done func(Position, error), parts [][]byte, canWait bool) (Position, error) {
 	var length int
 	var checksum uint32
 	for _, part := range parts {
@@ -175,7 +189,7 @@ func (l *Log) Append(done func(Position, error), parts ...[]byte) (Position, err
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.checkWritable() == nil && l.usage.PendingBytes >= int64(l.options.MaxPendingBytes) {
+	for canWait && l.checkWritable() == nil && l.IsBacklogged() {
 		l.batchDone.Wait()
 	}
 	if err := l.checkWritable(); err != nil {
@@ -235,7 +249,7 @@ func (l *Log) GetUsage() Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	usage := l.usage
-	usage.ReservedTailBytes = l.getReservedTailBytes()
+	usage.PendingBytes, usage.ReservedTailBytes = l.pendingBytes.Load(), l.getReservedTailBytes()
 	return usage
 }
 

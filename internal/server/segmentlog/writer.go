@@ -71,7 +71,7 @@ func (l *Log) queueRecord(done func(Position, error), h header, parts [][]byte) 
 		b.callbacks = append(b.callbacks, callback{position, done})
 	}
 	l.tail.Offset += uint32(size)
-	l.usage.PendingBytes += size
+	l.pendingBytes.Add(size)
 	return position
 }
 
@@ -184,7 +184,7 @@ func (l *Log) finishBatch(b *batch, err error) {
 	clear(b.callbacks)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.usage.PendingBytes -= int64(len(b.data))
+	l.pendingBytes.Add(-int64(len(b.data)))
 	l.batchDone.Broadcast()
 	if len(l.freeBatches) < maxFreeBatches && cap(b.data) <= 3*maxBatchSize {
 		*b = batch{data: b.data[:0], headers: b.headers[:0], callbacks: b.callbacks[:0]}

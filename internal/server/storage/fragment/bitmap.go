@@ -15,6 +15,10 @@ type Bitmap [format.FragmentBlocks / 64]uint64
 
 // NewBitmap returns the set of count bits from first on.
 func NewBitmap(first, count int) (b Bitmap) {
+	if low := uint(first) % 64; uint(first) < format.FragmentBlocks && uint(count) <= 64-low {
+		b[first/64] = (1<<uint(count) - 1) << low
+		return b
+	}
 	for word := range b {
 		low, high := max(first-64*word, 0), min(first+count-64*word, 64)
 		if low < high {
@@ -31,7 +35,7 @@ func (b Bitmap) Has(index int) bool { return b[index/64]&(1<<(index%64)) != 0 }
 func (b *Bitmap) Set(index int) { b[index/64] |= 1 << (index % 64) }
 
 // IsEmpty reports whether no bit is set.
-func (b Bitmap) IsEmpty() bool { return b == Bitmap{} }
+func (b Bitmap) IsEmpty() bool { return b[0]|b[1]|b[2]|b[3] == 0 }
 
 // Count returns the number of set bits.
 func (b Bitmap) Count() (count int) {
@@ -43,26 +47,17 @@ func (b Bitmap) Count() (count int) {
 
 // And returns the intersection.
 func (b Bitmap) And(other Bitmap) Bitmap {
-	for word := range b {
-		b[word] &= other[word]
-	}
-	return b
+	return Bitmap{b[0] & other[0], b[1] & other[1], b[2] & other[2], b[3] & other[3]}
 }
 
 // Or returns the union.
 func (b Bitmap) Or(other Bitmap) Bitmap {
-	for word := range b {
-		b[word] |= other[word]
-	}
-	return b
+	return Bitmap{b[0] | other[0], b[1] | other[1], b[2] | other[2], b[3] | other[3]}
 }
 
 // AndNot returns the difference.
 func (b Bitmap) AndNot(other Bitmap) Bitmap {
-	for word := range b {
-		b[word] &^= other[word]
-	}
-	return b
+	return Bitmap{b[0] &^ other[0], b[1] &^ other[1], b[2] &^ other[2], b[3] &^ other[3]}
 }
 
 // Runs yields the first index and the length of each run of set bits.
@@ -94,8 +89,10 @@ func (b Bitmap) iterateIndices() iter.Seq[int] {
 
 // findFirst returns the index of the first set bit, or FragmentBlocks.
 func (b Bitmap) findFirst() int {
-	for index := range b.iterateIndices() {
-		return index
+	for word, value := range b {
+		if value != 0 {
+			return 64*word + bits.TrailingZeros64(value)
+		}
 	}
 	return format.FragmentBlocks
 }

@@ -1,129 +1,207 @@
 package fragment
 
-import "sync"
+import (
+	"slices"
+	"sync"
 
-const (
-	generationCount = 3
-	// cachedEntrySize is the memory of a typical cached entry, with its share of the map.
-	cachedEntrySize = 320
+	"github.com/bits-and-blooms/bitset"
 )
 
-// cache holds recent index entries in generations, newest first. Changes go to the newest one, so a
-// fragment that is put, confirmed and deleted within one generation never reaches Pebble. A commit
-// starts a new generation and writes the previous one, whose entries stay as a read cache.
+const (
+	// cachedEntrySize is the memory of a slot, with its share of the cells and of a commit.
+	cachedEntrySize = 192
+	// largeEntryWeight is the additional memory of a typical large entry, in slots.
+	largeEntryWeight = 2
+	// maxSecondChances bounds the referenced slots that one eviction passes over.
+	maxSecondChances = 8
+	// scanStepSize is the number of slots that background work visits while it holds the mutex.
+	scanStepSize = 64
+)
+
+// cache holds recent index entries, and all changes since the last commit to Pebble. A fragment that is put, confirmed
+// and deleted between two commits never reaches Pebble. The store's mutex guards it.
+//
+// A slot stays while it is changed, pinned or part of the running commit. So Pebble is current for every key without one.
 type cache struct {
-	generations       [generationCount]*generation
-	maxGenerationSize int
-	rotated           sync.Cond
+	slotTable
+	largeEntries map[slotIndex]*entry // immutable entries
+	maxSlotCount int
+	evictionHand uint
+	onEvict      func(Key)
+
+	changes
+	maxChangeCount int
+	// unconfirmed has the slots with unconfirmed blocks.
+	unconfirmed bitset.BitSet
+
+	// commitCount counts the commits that have begun. commitBegun is signaled by each.
+	commitCount uint64
+	commitBegun sync.Cond
+	// committing has the slots of the running commit, and uncopied those that it has yet to read. A slot that changes
+	// before then is first added to copies.
+	committing, uncopied bitset.BitSet
+	copies               []slotCopy
 }
 
-func (c *cache) initialize(mutex sync.Locker, sizeBytes int64) {
-	c.rotated.L = mutex
-	c.maxGenerationSize = int(max(sizeBytes/generationCount/cachedEntrySize, 16))
-	for index := range c.generations {
-		c.generations[index] = newGeneration(1, map[keyHash]*cachedEntry{})
+// changes is what the next commit writes.
+type changes struct {
+	changed      bitset.BitSet // of slots
+	changedCount int
+	// values holds the changes to the other tables by index key. A nil value is a deletion.
+	values       map[string][]byte
+	hasNewDamage bool
+}
+
+// slotCopy is a slot as of the start of a commit.
+type slotCopy struct {
+	slot
+	index slotIndex
+	large *entry
+}
+
+func (c *cache) initialize(mutex sync.Locker, sizeBytes int64, onEvict func(Key)) {
+	c.commitBegun.L, c.onEvict = mutex, onEvict
+	c.maxSlotCount = int(min(max(sizeBytes/cachedEntrySize, 64), 1<<30))
+	// The changes and the running commit leave half of the slots to be evicted.
+	c.maxChangeCount = c.maxSlotCount / 4
+	c.cells, c.largeEntries, c.values = make([]uint64, minCellCount), map[slotIndex]*entry{}, map[string][]byte{}
+}
+
+// isFull reports whether further changes must wait for a commit.
+func (c *cache) isFull() bool { return c.changedCount+len(c.values) >= c.maxChangeCount }
+
+func (c *cache) setValue(key, value []byte) { c.values[string(key)] = value }
+
+// getEntry appends the locations of the entry to buffer.
+func (c *cache) getEntry(index slotIndex, buffer []location) entry {
+	s := c.getSlot(index)
+	s.isReferenced = true
+	if s.form != formLarge {
+		return s.unpackEntry(buffer)
+	}
+	large := c.largeEntries[index]
+	return entry{append(buffer, large.locations...), large.unconfirmed, large.damaged, large.operation, large.putTime}
+}
+
+// addEntry gives a slot to a key that has none, and whose entry in Pebble is e.
+func (c *cache) addEntry(hash keyHash, key *Key, e *entry) slotIndex {
+	for c.slotCount+largeEntryWeight*len(c.largeEntries) >= c.maxSlotCount && c.evictSlot() {
+	}
+	index := c.insertSlot(hash, key)
+	c.storeEntry(index, e)
+	c.getSlot(index).committedFlags = e.getFlags()
+	return index
+}
+
+func (c *cache) storeEntry(index slotIndex, e *entry) {
+	s := c.getSlot(index)
+	if s.form == formLarge {
+		delete(c.largeEntries, index)
+	}
+	if s.packEntry(e); s.form == formLarge {
+		c.largeEntries[index] = &entry{slices.Clone(e.locations), e.unconfirmed, e.damaged, e.operation, e.putTime}
+	}
+	c.unconfirmed.SetTo(uint(index), s.flags&hasUnconfirmed != 0)
+}
+
+// setEntry changes the entry of a slot, which it may free.
+func (c *cache) setEntry(index slotIndex, e *entry) {
+	if c.uncopied.Test(uint(index)) {
+		c.copies = append(c.copies, c.copySlot(index))
+	}
+	c.storeEntry(index, e)
+	s := c.getSlot(index)
+	c.setChanged(index, s.flags|s.committedFlags != 0)
+	c.hasNewDamage = c.hasNewDamage || s.flags&^s.committedFlags&hasDamaged != 0
+	c.freeIfAbsent(index)
+}
+
+func (c *cache) setChanged(index slotIndex, isChanged bool) {
+	if c.changed.Test(uint(index)) == isChanged {
+		return
+	}
+	if c.changed.SetTo(uint(index), isChanged); isChanged {
+		c.changedCount++
+	} else {
+		c.changedCount--
 	}
 }
 
-// rotate starts a new generation. It takes over the entries of the newest one if those leave enough room,
-// so that frequent commits do not empty the cache. Otherwise the oldest generation is dropped.
-func (c *cache) rotate() {
-	newest := c.generations[0]
-	entries := newest.entries
-	if len(entries) >= c.maxGenerationSize/2 {
-		copy(c.generations[1:], c.generations[:])
-		entries = map[keyHash]*cachedEntry{}
+func (c *cache) unpinSlot(index slotIndex) {
+	c.getSlot(index).pinCount--
+	c.freeIfAbsent(index)
+}
+
+func (c *cache) isEvictable(index slotIndex) bool {
+	if c.changed.Test(uint(index)) || c.committing.Test(uint(index)) {
+		return false
 	}
-	c.generations[0] = newGeneration(newest.number+1, entries)
-	c.rotated.Broadcast()
+	s := c.getSlot(index)
+	return s.form != formFree && s.pinCount == 0
 }
 
-func (c *cache) isFull() bool {
-	return len(c.generations[0].entries)+len(c.generations[0].values) >= c.maxGenerationSize
-}
-
-func (c *cache) findEntry(hash keyHash, key Key) (entry, bool) {
-	for _, g := range c.generations {
-		if cached := g.findEntry(hash, key); cached != nil {
-			return cached.entry, true
-		}
+func (c *cache) freeIfAbsent(index slotIndex) {
+	if c.getSlot(index).form == formAbsent && c.isEvictable(index) {
+		c.removeSlot(index)
 	}
-	return entry{}, false
 }
 
-func (c *cache) setValue(key, value []byte) {
-	c.generations[0].values[string(key)] = value
-	c.generations[0].isDirty = true
-}
-
-// waitForCache blocks while the newest generation is full. The caller holds the mutex.
-func (s *Store) waitForCache() error {
-	for s.err == nil && s.cache.isFull() {
-		s.checkpointNeeded.notify()
-		s.cache.rotated.Wait()
-	}
-	return s.err
-}
-
-// loadEntry returns the current entry of key. The caller holds the mutex, which is released while
-// Pebble is read.
-func (s *Store) loadEntry(key Key) (entry, error) {
-	hash := s.hashKey(key)
-	for s.err == nil {
-		if s.excludesKey(key, hash) {
-			return entry{}, nil
-		}
-		if e, ok := s.cache.findEntry(hash, key); ok {
-			return e, nil
-		}
-		g := s.cache.generations[0]
-		s.mutex.Unlock()
-		var loaded entry
-		err := s.readIndex(encodeIndexKey(fragmentTable, key), func(value []byte) (err error) {
-			loaded, err = decodeEntry(value)
-			return err
-		})
-		if err != nil {
-			s.Fail(err)
-		}
-		s.mutex.Lock()
-		// Without a rotation, any change to the entry during the read is in g.
-		if g.findEntry(hash, key) != nil || g != s.cache.generations[0] || s.err != nil {
+// evictSlot frees a slot by the CLOCK algorithm, and reports whether any could be freed.
+func (c *cache) evictSlot() bool {
+	indexCount, chanceCount := uint(len(c.chunks)*slotsPerChunk), 0
+	for range 2 * indexCount {
+		c.evictionHand = (c.evictionHand + 1) % indexCount
+		index := slotIndex(c.evictionHand)
+		if !c.isEvictable(index) {
 			continue
 		}
-		if s.cache.isFull() {
-			s.checkpointNeeded.notify()
-		} else {
-			g.addEntry(hash, key, &loaded)
+		s := c.getSlot(index)
+		if s.isReferenced && chanceCount < maxSecondChances {
+			s.isReferenced, chanceCount = false, chanceCount+1
+			continue
 		}
-		return loaded, nil
+		if s.form != formAbsent {
+			c.onEvict(s.key)
+		}
+		c.storeEntry(index, &entry{})
+		c.removeSlot(index)
+		return true
 	}
-	return entry{}, s.err
+	return false
 }
 
-func (s *Store) getEntry(key Key) (entry, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.loadEntry(key)
+// beginCommit takes the changes. The caller reads their slots with copyCommitted, writes them, and calls finishCommit.
+func (c *cache) beginCommit() (values map[string][]byte) {
+	values, c.uncopied = c.values, c.changed
+	c.uncopied.CopyFull(&c.committing)
+	c.changes = changes{values: map[string][]byte{}}
+	c.commitCount++
+	c.commitBegun.Broadcast()
+	return values
 }
 
-// setEntry replaces the entry that loadEntry has just returned.
-func (s *Store) setEntry(key Key, previous, next *entry) {
-	hash := s.hashKey(key)
-	s.cache.generations[0].setEntry(hash, key, previous, next)
-	if next.getFlags()&^previous.getFlags()&isPresent != 0 {
-		s.addToFilters(key, hash)
+func (c *cache) copySlot(index slotIndex) slotCopy {
+	s := c.getSlot(index)
+	copied := slotCopy{slot: *s, index: index}
+	if s.form == formLarge {
+		copied.large = c.largeEntries[index]
 	}
-	for _, l := range previous.locations {
-		if next.getLiveAt(l.position).IsEmpty() {
-			s.deadRecords.addRecord(l.position)
-		}
-	}
-	// Adding first keeps the counters of a segment that holds live blocks throughout.
-	s.counters.addEntry(key.Group, next, 1)
-	s.counters.addEntry(key.Group, previous, -1)
-	if next.getFlags() == 0 && s.counters.groups[key.Group].FragmentCount == 0 {
-		delete(s.filters, key.Group)
-	}
-	s.counters.getGroupDigest(key.Group).delta += next.getDigest(key) - previous.getDigest(key)
+	s.committedFlags = s.flags
+	c.uncopied.Clear(uint(index))
+	return copied
 }
+
+// copyCommitted appends more slots of the running commit to page, and none at the end. cursor starts at 0.
+func (c *cache) copyCommitted(page []slotCopy, cursor *uint) []slotCopy {
+	page, c.copies = append(page, c.copies...), nil
+	for found := true; len(page) < scanStepSize; {
+		if *cursor, found = c.uncopied.NextSet(*cursor); !found {
+			break
+		}
+		page = append(page, c.copySlot(slotIndex(*cursor)))
+	}
+	return page
+}
+
+// finishCommit lets the slots of the commit be evicted. Those of deleted entries await freeIfAbsent.
+func (c *cache) finishCommit() { c.committing.ClearAll() }

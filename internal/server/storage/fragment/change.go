@@ -1,6 +1,10 @@
 package fragment
 
-import "github.com/blindfs/blindfs/internal/protocol/errcode"
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
 
 // ChangeKind is the effect of a Change.
 type ChangeKind uint8
@@ -12,6 +16,8 @@ const (
 	Delete
 	// Erase is like Delete, and also overwrites the blocks on the disk within a minute.
 	Erase
+	// Inspect changes nothing, and only finds the missing blocks.
+	Inspect
 )
 
 // Change updates blocks of one fragment. Blocks that are not stored are unaffected.
@@ -25,32 +31,55 @@ type Change struct {
 	Operation Operation
 }
 
-// Apply applies changes in order. They are durable at the next checkpoint. For each Confirm change
+// changeStepSize is the number of changes that are applied while the mutex is held. Their cache misses overlap.
+const changeStepSize = 16
+
+// Apply applies changes in order. They are durable at the next checkpoint. For each Confirm or Inspect change
 // with blocks that are not live, missing has a change with those blocks.
 func (s *Store) Apply(changes []Change) (missing []Change, err error) {
-	for _, change := range changes {
-		missingBlocks, err := s.applyChange(change)
-		if err != nil {
+	for step := range slices.Chunk(changes, changeStepSize) {
+		if missing, err = s.applyStep(step, missing); err != nil {
 			return nil, err
-		}
-		if !missingBlocks.IsEmpty() {
-			missing = append(missing, Change{Kind: Confirm, Key: change.Key, Blocks: missingBlocks})
 		}
 	}
 	return missing, nil
 }
 
-func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
+func (s *Store) applyStep(changes, missing []Change) ([]Change, error) {
+	var hashes [changeStepSize]keyHash
+	for index := range changes {
+		hashes[index] = s.hashKey(changes[index].Key)
+	}
 	s.mutex.lockInBackground()
 	defer s.mutex.Unlock()
-	if err := s.waitForCache(); err != nil {
-		return Bitmap{}, err
+	s.prefetchSum += s.cache.prefetchSlots(hashes[:len(changes)])
+	for index, change := range changes {
+		blocks, err := s.applyChange(change, hashes[index])
+		if err != nil {
+			return nil, err
+		}
+		if !blocks.IsEmpty() {
+			missing = append(missing, Change{Kind: change.Kind, Key: change.Key, Blocks: blocks})
+		}
 	}
-	previous, err := s.loadEntry(change.Key)
+	return missing, nil
+}
+
+// applyChange is called with the mutex held.
+func (s *Store) applyChange(change Change, hash keyHash) (missing Bitmap, err error) {
+	if change.Kind != Inspect {
+		if err := s.waitForCache(); err != nil {
+			return Bitmap{}, err
+		}
+	}
+	e, err := s.beginEdit(&change.Key, hash)
 	if err != nil {
 		return Bitmap{}, err
 	}
-	next, live := previous, previous.getLive()
+	previous, next, live := &e.previous, &e.next, e.previous.getLive()
+	if change.Kind == Inspect {
+		return change.Blocks.AndNot(live), nil
+	}
 	var spared Bitmap
 	if change.Operation != (Operation{}) {
 		var owned Bitmap
@@ -76,7 +105,7 @@ func (s *Store) applyChange(change Change) (missing Bitmap, err error) {
 	}
 	next.unconfirmed = next.unconfirmed.Or(spared)
 	if next.unconfirmed != previous.unconfirmed || next.damaged != previous.damaged || next.getLive() != live {
-		s.setEntry(change.Key, &previous, &next)
+		s.finishEdit(e)
 	}
 	return missing, nil
 }

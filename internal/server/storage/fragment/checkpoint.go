@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,7 +19,7 @@ import (
 func (s *Store) Checkpoint() error { return s.persistChanges(isAlwaysNeeded) }
 
 // persistChanges is like publishChanges, and also makes the published changes durable.
-func (s *Store) persistChanges(isNeeded func(*generation) bool) error {
+func (s *Store) persistChanges(isNeeded func(*changes) bool) error {
 	s.checkpointLock.acquire()
 	defer s.checkpointLock.release()
 	return s.useIndex(func() (err error) {
@@ -26,7 +27,7 @@ func (s *Store) persistChanges(isNeeded func(*generation) bool) error {
 		if err := s.waitForFlush(); err != nil {
 			return err
 		}
-		if err := s.commitGeneration(isNeeded); err != nil || s.isFlushed {
+		if err := s.commitChanges(isNeeded); err != nil || s.isFlushed {
 			return err
 		}
 		if s.pendingFlush, err = s.index.AsyncFlush(); err != nil {
@@ -96,73 +97,103 @@ func (s *Store) checkpointUntilNotFull() error {
 	}
 }
 
-func isAlwaysNeeded(*generation) bool { return true }
-func isNeverNeeded(*generation) bool  { return false }
+func isAlwaysNeeded(*changes) bool { return true }
+func isNeverNeeded(*changes) bool  { return false }
 
-// publishChanges makes the earlier generations visible to scanIndex, and the newest one too if
-// isNeeded accepts it.
-func (s *Store) publishChanges(isNeeded func(*generation) bool) error {
+// publishChanges waits for a running commit, and makes the later changes visible to scanIndex too if isNeeded accepts them.
+func (s *Store) publishChanges(isNeeded func(*changes) bool) error {
 	s.checkpointLock.acquire()
 	defer s.checkpointLock.release()
-	return s.useIndex(func() error { return s.commitGeneration(isNeeded) })
+	return s.useIndex(func() error { return s.commitChanges(isNeeded) })
 }
 
-// commitGeneration writes the newest generation to Pebble in one batch, so that whichever memtables
-// a crash keeps, the index is in a state that it had at a rotation. The caller holds checkpointLock.
-func (s *Store) commitGeneration(isNeeded func(*generation) bool) error {
+// commitChanges writes the changes to Pebble in one batch, so that whichever memtables a crash keeps, the index is
+// in a state that it had at the start of a commit. The caller holds checkpointLock.
+func (s *Store) commitChanges(isNeeded func(*changes) bool) error {
 	s.mutex.Lock()
-	g := s.cache.generations[0]
-	if err := s.err; err != nil || !isNeeded(g) {
+	if err := s.err; err != nil || !isNeeded(&s.cache.changes) {
 		s.mutex.Unlock()
 		return err
 	}
-	s.counters.saveChanges(s.cache.setValue)
-	isDirty := g.isDirty
-	if isDirty {
-		s.cache.setValue([]byte{checkpointTable}, encodeIntegers(format.Version, int64(s.applied.Segment), int64(s.applied.Offset)))
-	}
-	if isDirty || s.cache.isFull() {
-		s.cache.rotate()
-	}
-	s.mutex.Unlock()
-	if !isDirty {
+	if s.counters.saveChanges(s.cache.setValue); s.cache.changedCount+len(s.cache.values) == 0 {
+		s.mutex.Unlock()
 		return nil
 	}
+	s.cache.setValue([]byte{checkpointTable}, encodeIntegers(format.Version, int64(s.applied.Segment), int64(s.applied.Offset)))
+	batch := indexBatch{Batch: s.index.NewBatchWithSize(s.cache.changedCount * 2 * keySize)}
+	values := s.cache.beginCommit()
+	s.mutex.Unlock()
 
 	s.isFlushed = false
-	batch := s.index.NewBatch()
-	err := g.writeChanges(batch)
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	deleted := s.writeEntries(&batch)
+	for key, value := range values {
+		batch.writeKey([]byte(key), value, value != nil, true)
 	}
-	if err = errors.Join(err, batch.Close()); err != nil {
+	if batch.err == nil {
+		batch.err = batch.Commit(pebble.NoSync)
+	}
+	if err := errors.Join(batch.err, batch.Close()); err != nil {
 		s.Fail(err)
+		return err
 	}
-	return err
+	s.mutex.Lock()
+	s.cache.finishCommit()
+	s.mutex.Unlock()
+	for indices := range slices.Chunk(deleted, changeStepSize) {
+		s.mutex.lockInBackground()
+		for _, index := range indices {
+			s.cache.freeIfAbsent(index)
+		}
+		s.mutex.Unlock()
+	}
+	return nil
 }
 
-func (g *generation) writeChanges(batch *pebble.Batch) (err error) {
-	write := func(key, value []byte, exists, existed bool) {
-		switch {
-		case err != nil:
-		case exists:
-			err = batch.Set(key, value, nil)
-		case existed:
-			err = batch.Delete(key, nil)
+// writeEntries adds the slots of the running commit to batch, and returns those of deleted entries.
+func (s *Store) writeEntries(batch *indexBatch) (deleted []slotIndex) {
+	var page []slotCopy
+	var indexKey, value []byte
+	var buffer [1]location
+	for cursor := uint(0); ; {
+		s.mutex.lockInBackground()
+		page = s.cache.copyCommitted(page[:0], &cursor)
+		s.mutex.Unlock()
+		if len(page) == 0 {
+			return deleted
+		}
+		for index := range page {
+			copied := &page[index]
+			switch copied.form {
+			case formLarge:
+				value = appendEntry(value[:0], copied.large)
+			case formPacked:
+				e := copied.unpackEntry(buffer[:0])
+				value = appendEntry(value[:0], &e)
+			default:
+				deleted = append(deleted, copied.index)
+			}
+			indexKey = appendKey(append(indexKey[:0], fragmentTable), copied.key)
+			batch.writeKey(indexKey, value, copied.flags&isPresent != 0, copied.committedFlags&isPresent != 0)
+			indexKey[0] = unconfirmedTable
+			batch.writeKey(indexKey, nil, copied.flags&hasUnconfirmed != 0, copied.committedFlags&hasUnconfirmed != 0)
+			indexKey[0] = damagedTable
+			batch.writeKey(indexKey, nil, copied.flags&hasDamaged != 0, copied.committedFlags&hasDamaged != 0)
 		}
 	}
-	var indexKey, value []byte
-	for _, cached := range g.dirty {
-		flags := cached.getFlags()
-		indexKey, value = appendKey(append(indexKey[:0], fragmentTable), cached.key), appendEntry(value[:0], &cached.entry)
-		write(indexKey, value, flags&isPresent != 0, cached.previousFlags&isPresent != 0)
-		indexKey[0] = unconfirmedTable
-		write(indexKey, nil, flags&hasUnconfirmed != 0, cached.previousFlags&hasUnconfirmed != 0)
-		indexKey[0] = damagedTable
-		write(indexKey, nil, flags&hasDamaged != 0, cached.previousFlags&hasDamaged != 0)
+}
+
+// indexBatch keeps the first error of a batch.
+type indexBatch struct {
+	*pebble.Batch
+	err error
+}
+
+func (b *indexBatch) writeKey(key, value []byte, exists, existed bool) {
+	switch {
+	case b.err != nil:
+	case exists:
+		b.err = b.Set(key, value, nil)
+	case existed:
+		b.err = b.Delete(key, nil)
 	}
-	for key, value := range g.values {
-		write([]byte(key), value, value != nil, true)
-	}
-	return err
 }

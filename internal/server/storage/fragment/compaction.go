@@ -153,24 +153,42 @@ func (c *compactor) moveRecord(ctx context.Context, key Key, source segmentlog.P
 			return err
 		}
 	}
-	_, err = s.log.Append(func(position segmentlog.Position, err error) {
-		// finishWindow reports either error.
-		if err == nil {
-			err = s.applyMove(h, source, position)
-		}
-		c.appendErr = cmp.Or(c.appendErr, err)
-	}, h.encode(c.buffer, 0)...)
+	pinned, err := s.admitMove(key, size)
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	s.chargeSpace(size)
-	s.mutex.Unlock()
+	finish := func(position segmentlog.Position, err error) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		defer s.cache.unpinSlot(pinned)
+		if err != nil {
+			return err
+		}
+		return s.applyMove(h, source, position)
+	}
+	_, err = s.log.Append(func(position segmentlog.Position, err error) {
+		c.appendErr = cmp.Or(c.appendErr, finish(position, err)) // finishWindow reports it.
+	}, h.encode(c.buffer, 0)...)
+	if err != nil {
+		return finish(segmentlog.Position{}, err)
+	}
 	c.movedBytes += size
 	if c.remainingBytes -= size; c.remainingBytes > 0 {
 		return nil
 	}
 	return cmp.Or(c.finishWindow(), ctx.Err())
+}
+
+// admitMove charges the space of a copy, and pins its entry.
+func (s *Store) admitMove(key Key, size int64) (slotIndex, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e, err := s.beginEdit(&key, s.hashKey(key))
+	if err != nil {
+		return noSlot, err
+	}
+	s.chargeSpace(size)
+	return s.pinEntry(e), nil
 }
 
 // finishWindow waits until the index reflects the copies, and starts a new window.
@@ -187,15 +205,13 @@ func (c *compactor) finishWindow() error {
 }
 
 // applyMove makes the durable copy at position the location of those blocks that are still live at
-// source.
+// source. The caller holds the mutex.
 func (s *Store) applyMove(h recordHeader, source, position segmentlog.Position) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous, err := s.loadEntry(h.key)
+	e, err := s.beginEdit(&h.key, s.hashKey(h.key))
 	if err != nil {
 		return err
 	}
-	moved := previous.getLiveAt(source).And(h.blocks)
+	moved := e.previous.getLiveAt(source).And(h.blocks)
 	s.queueErasure([]location{{position: position, stored: h.blocks, live: h.blocks}}, h.blocks.AndNot(moved))
 	s.applied = position
 	if moved.IsEmpty() {
@@ -207,8 +223,7 @@ func (s *Store) applyMove(h recordHeader, source, position segmentlog.Position) 
 	usage.garbageTime = interruptedCompactionTime
 	s.counters.setSegment(source.Segment, usage)
 
-	next := previous
-	next.addLocation(location{position: position, stored: h.blocks, live: moved})
-	s.setEntry(h.key, &previous, &next)
+	e.next.addLocation(location{position: position, stored: h.blocks, live: moved})
+	s.finishEdit(e)
 	return nil
 }

@@ -66,31 +66,60 @@ func newCounters() counters {
 	}
 }
 
-// addEntry adds e to the counters if sign is 1, and subtracts it if sign is -1.
-func (c *counters) addEntry(group uint32, e *entry, sign int64) {
+// getStats returns the share of e in the counters of its group.
+func (e *entry) getStats() (stats GroupStats) {
 	flags := e.getFlags()
-	if flags == 0 {
-		return
-	}
-	stats := c.groups[group]
-	stats.FragmentCount += sign
 	if flags&hasUnconfirmed != 0 {
-		stats.UnconfirmedCount += sign
+		stats.UnconfirmedCount = 1
 	}
 	if flags&hasDamaged != 0 {
-		stats.DamagedCount += sign
+		stats.DamagedCount = 1
 	}
-	for _, l := range e.locations {
-		stats.LiveBytes += sign * int64(l.live.AndNot(e.damaged).Count()) * format.SealedBlockSize
-		usage := c.segments[l.position.Segment]
-		usage.usedBytes += sign * getRecordSize(l.live)
-		c.setSegment(l.position.Segment, usage)
+	if flags != 0 {
+		stats.FragmentCount, stats.LiveBytes = 1, int64(e.getLive().Count())*format.SealedBlockSize
 	}
-	c.dirtyGroups[group] = struct{}{}
+	return stats
+}
+
+// replaceEntry accounts for a changed entry, and reports whether its group has no fragment left.
+func (c *counters) replaceEntry(key Key, previous, next *entry) (isGroupEmpty bool) {
+	// Adding first keeps the counters of a segment that holds live blocks throughout.
+	for _, l := range next.locations {
+		c.addUsedBytes(l.position.Segment, getUsedBytes(l.live)-getUsedBytes(previous.getLiveAt(l.position)))
+	}
+	for _, l := range previous.locations {
+		if next.getLiveAt(l.position).IsEmpty() {
+			c.addUsedBytes(l.position.Segment, -getUsedBytes(l.live))
+		}
+	}
+	if before, after := previous.getConfirmed(), next.getConfirmed(); before != after {
+		c.getGroupDigest(key.Group).delta += key.GetDigest(after.AndNot(before)) - key.GetDigest(before.AndNot(after))
+	}
+	stats, removed := c.groups[key.Group], previous.getStats()
+	stats.Add(next.getStats())
+	stats.Add(GroupStats{-removed.LiveBytes, -removed.FragmentCount, -removed.UnconfirmedCount, -removed.DamagedCount})
+	c.dirtyGroups[key.Group] = struct{}{}
 	if stats.FragmentCount == 0 {
-		delete(c.groups, group)
-	} else {
-		c.groups[group] = stats
+		delete(c.groups, key.Group)
+		return true
+	}
+	c.groups[key.Group] = stats
+	return false
+}
+
+// getUsedBytes returns the log space that the live blocks of a record would need after compaction.
+func getUsedBytes(live Bitmap) int64 {
+	if live.IsEmpty() {
+		return 0
+	}
+	return getRecordSize(live)
+}
+
+func (c *counters) addUsedBytes(segment uint64, delta int64) {
+	if delta != 0 {
+		usage := c.segments[segment]
+		usage.usedBytes += delta
+		c.setSegment(segment, usage)
 	}
 }
 

@@ -25,12 +25,14 @@ func (s *Store) markDamaged(key Key, selectBlocks func(*entry) Bitmap) error {
 func (s *Store) updateEntry(key Key, update func(*entry)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous, err := s.loadEntry(key)
-	next := previous
-	if update(&next); next.damaged != previous.damaged {
-		s.setEntry(key, &previous, &next)
+	e, err := s.beginEdit(&key, s.hashKey(key))
+	if err != nil {
+		return err
 	}
-	return err
+	if update(&e.next); e.next.damaged != e.previous.damaged {
+		s.finishEdit(e)
+	}
+	return nil
 }
 
 // MarkDamaged discards the live blocks of r and lists them as damaged, so that Put replaces them. It is for blocks

@@ -24,9 +24,7 @@ func (k Key) GetDigest(blocks Bitmap) (digest format.Digest) {
 	return digest
 }
 
-func (e *entry) getDigest(key Key) format.Digest {
-	return key.GetDigest(e.getLive().AndNot(e.unconfirmed))
-}
+func (e *entry) getConfirmed() Bitmap { return e.getLive().AndNot(e.unconfirmed) }
 
 // getGroupDigest creates the record of a group on first use.
 func (c *counters) getGroupDigest(group uint32) *groupDigest {
@@ -64,7 +62,7 @@ func (s *Store) scanDigest(group uint32) error {
 	s.mutex.Unlock()
 	err := s.scanEntries(encodeGroupPrefix(group), nil, func(key Key, e *entry) bool {
 		releaseLock()
-		initial += e.getDigest(key)
+		initial += key.GetDigest(e.getConfirmed())
 		return true
 	})
 	if err == nil {

@@ -34,8 +34,7 @@ func (l location) getSlotOffset(index int) int {
 	return recordHeaderSize + l.stored.And(NewBitmap(0, index)).Count()*slotSize
 }
 
-// entry is the index value of a fragment. The zero value is an absent fragment. A locations slice is
-// never modified, so a copy of an entry can be used without a lock.
+// entry is the index value of a fragment. The zero value is an absent fragment.
 type entry struct {
 	locations   []location // with disjoint live blocks
 	unconfirmed Bitmap
@@ -96,7 +95,7 @@ func (e *entry) getInfo(key Key) Info {
 
 // dropLocations removes blocks from the locations.
 func (e *entry) dropLocations(blocks Bitmap) {
-	var kept []location
+	kept := e.locations[:0]
 	for _, l := range e.locations {
 		if l.live = l.live.AndNot(blocks); !l.live.IsEmpty() {
 			kept = append(kept, l)

@@ -19,6 +19,9 @@ const maxErasureBatch = 4096
 // An Erase change reaches only the live copy of a block. So every copy that stops being live while
 // its block may still be, such as a duplicate or a replaced one, is queued at that time.
 func (s *Store) queueErasure(locations []location, blocks Bitmap) {
+	if blocks.IsEmpty() {
+		return
+	}
 	for _, l := range locations {
 		for first, count := range l.live.And(blocks).Runs() {
 			r := l.position.GetPayloadRange(l.getSlotOffset(first), count*slotSize)

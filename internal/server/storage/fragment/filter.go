@@ -3,7 +3,6 @@ package fragment
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -21,14 +20,9 @@ const (
 	filterPageSize = 1 << 16
 )
 
-// keyHash is the hash of a Key under the store's random seed.
-type keyHash uint64
-
-func (s *Store) hashKey(key Key) keyHash { return keyHash(maphash.Comparable(s.hashSeed, key)) }
-
-// keyFilter is a Bloom filter of the keys of one placement group, with all bits of a key in one word.
-// Nearly every put has a new key, for which it saves the lookups in the cache and in Pebble.
-// Deleted keys stay in it, so it is rebuilt when it is full.
+// keyFilter is a Bloom filter of those keys of one placement group that may not be cached, with all bits of a key in
+// one word. Nearly every put has a new key, for which it saves the lookup in Pebble. Deleted keys stay in it, so it is
+// rebuilt when it is full.
 type keyFilter struct {
 	words []atomic.Uint64
 	// remainingCount is the number of keys that can be added until the filter is full.
@@ -53,8 +47,9 @@ func (f *keyFilter) locateBits(hash keyHash) (word *atomic.Uint64, mask uint64) 
 func (f *keyFilter) addKey(hash keyHash) {
 	if f != nil {
 		word, mask := f.locateBits(hash)
-		word.Or(mask)
-		f.remainingCount.Add(-1)
+		if word.Or(mask)&mask != mask {
+			f.remainingCount.Add(-1)
+		}
 	}
 }
 
@@ -77,15 +72,15 @@ func (f *groupFilters) needsRebuild() bool {
 	return f.next == nil && (f.current == nil || f.current.remainingCount.Load() < 0)
 }
 
-// excludesKey reports whether the filters prove that key is absent. The caller holds the mutex.
-func (s *Store) excludesKey(key Key, hash keyHash) bool {
-	filters := s.filters[key.Group]
+// excludesKey reports whether the filters prove that a key which is not cached is absent. The caller holds the mutex.
+func (s *Store) excludesKey(group uint32, hash keyHash) bool {
+	filters := s.filters[group]
 	return filters == nil || filters.current.excludesKey(hash)
 }
 
-// addToFilters records a key that has become present. The caller holds the mutex.
-func (s *Store) addToFilters(key Key, hash keyHash) {
-	filters := s.filters[key.Group]
+// addToFilters records a present key that leaves the cache. The caller holds the mutex.
+func (s *Store) addToFilters(key Key) {
+	filters, hash := s.filters[key.Group], s.hashKey(key)
 	if filters == nil {
 		filters = &groupFilters{current: newKeyFilter(s.getFilterSize(key.Group))}
 		s.filters[key.Group] = filters
@@ -99,7 +94,7 @@ func (s *Store) addToFilters(key Key, hash keyHash) {
 
 // getFilterSize returns the capacity of a group's next filter, and its share of the memory. The caller holds the mutex.
 func (s *Store) getFilterSize(group uint32) (keyCount, maxBytes int64) {
-	total, headroom := s.counters.sumGroups(), 8*int64(s.cache.maxGenerationSize)
+	total, headroom := s.counters.sumGroups(), 8*int64(s.cache.maxChangeCount)
 	keyCount = s.counters.groups[group].FragmentCount*3/2 + headroom/int64(max(len(s.filters), minFilterCount))
 	share := float64(keyCount) / float64(total.FragmentCount*3/2+headroom)
 	return keyCount, int64(share * float64(max(s.options.CacheBytes/8, total.LiveBytes/filterDivisor)))
@@ -131,7 +126,7 @@ func (s *Store) listStaleFilters() (groups []uint32) {
 	return groups
 }
 
-// rebuildFilter replaces a group's filter. The scan finds the keys that were present when the rebuild began,
+// rebuildFilter replaces a group's filter. The scan finds the keys that had left the cache when the rebuild began,
 // and addToFilters adds the later ones.
 func (s *Store) rebuildFilter(ctx context.Context, group uint32) error {
 	s.mutex.Lock()
@@ -145,9 +140,6 @@ func (s *Store) rebuildFilter(ctx context.Context, group uint32) error {
 	s.mutex.Lock()
 	filters.next = next
 	s.mutex.Unlock()
-	if err := s.publishChanges(isAlwaysNeeded); err != nil {
-		return err
-	}
 
 	for after, count := []byte(nil), filterPageSize; count == filterPageSize; {
 		count = 0

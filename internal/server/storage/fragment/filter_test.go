@@ -19,7 +19,17 @@ func useTinyCache(options *Options) { options.CacheBytes = 32 << 10 }
 func isExcluded(s *Store, key Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.excludesKey(key, s.hashKey(key))
+	return s.excludesKey(key.Group, s.hashKey(key))
+}
+
+// evictEntries commits the cache and empties it.
+func evictEntries(t *testing.T, s *Store) {
+	require.NoError(t, s.publishChanges(isAlwaysNeeded))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.cache.slotCount > 0 {
+		require.True(t, s.cache.evictSlot())
+	}
 }
 
 // The counters are those of a server with 26 TB in 150 million fragments. One group's filter is then filled.
@@ -90,6 +100,7 @@ func TestFilterRebuildKeepsKeysThatAreNotInPebble(t *testing.T) {
 		flushed, cached, concurrent := newRange(1, 0, 1), newRange(4, 0, 1), newRange(7, 0, 1) // of one group
 		mustPut(t, s, flushed)
 		require.NoError(t, s.Checkpoint())
+		evictEntries(t, s)
 		synctest.Wait()
 		mustPut(t, s, cached)
 
@@ -98,6 +109,7 @@ func TestFilterRebuildKeepsKeysThatAreNotInPebble(t *testing.T) {
 		go func() { result <- s.rebuildFilter(t.Context(), flushed.Group) }()
 		synctest.Wait()
 		mustPut(t, s, concurrent)
+		evictEntries(t, s)
 		require.Empty(t, result, "the scan has not been paused")
 		close(resume)
 		require.NoError(t, <-result)

@@ -47,8 +47,7 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 		key, e := generateKey(index, fragmentsPerFile), entry{locations: []location{{position, NewBitmap(7, 1), NewBitmap(7, 1)}}}
 		s.mutex.Lock()
 		err := s.waitForCache()
-		s.cache.generations[0].setEntry(s.hashKey(key), key, &entry{}, &e)
-		s.addToFilters(key, s.hashKey(key))
+		s.cache.setEntry(s.cache.addEntry(s.hashKey(key), &key, &entry{}), &e)
 		stats := s.counters.groups[key.Group]
 		stats.Add(GroupStats{FragmentCount: 1, LiveBytes: format.SealedBlockSize})
 		s.counters.groups[key.Group], s.counters.dirtyGroups[key.Group] = stats, struct{}{}

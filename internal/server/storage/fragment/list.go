@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -16,13 +17,13 @@ func (s *Store) GetInfo(key Key) (Info, error) {
 //
 // Only the first page commits the cache, so later pages can omit fragments that were put after it.
 func (s *Store) ListGroup(group uint32, after *Key, limit int) (infos []Info, err error) {
-	if err := s.publishChanges(func(*generation) bool { return after == nil }); err != nil || limit <= 0 {
+	if err := s.publishChanges(func(*changes) bool { return after == nil }); err != nil || limit <= 0 {
 		return nil, err
 	}
 	err = s.scanEntries(encodeGroupPrefix(group), after, func(key Key, e *entry) bool {
 		s.mutex.Lock()
-		if cached, ok := s.cache.findEntry(s.hashKey(key), key); ok {
-			*e = cached
+		if index := s.cache.findSlot(s.hashKey(key), &key); index != noSlot {
+			*e = s.cache.getEntry(index, nil)
 		}
 		s.mutex.Unlock()
 		if e.getFlags()&isPresent != 0 {
@@ -41,29 +42,52 @@ const minClockJump = time.Second
 func (s *Store) ListUnconfirmed(after *Key, putBefore time.Time, limit int) ([]Info, error) {
 	now := s.options.WallClock()
 	isListed := func(putTime time.Time) bool { return putTime.Before(putBefore) || putTime.After(now.Add(minClockJump)) }
-	isNeeded := func(g *generation) bool {
-		for cached := range g.unconfirmed {
-			if isListed(time.Unix(0, cached.putTime)) {
-				return true
-			}
-		}
-		return false
+	isMatch := func(info Info) bool { return !info.Unconfirmed.IsEmpty() && isListed(info.PutTime) }
+	// A busy store always has a few, and a commit for their sake would send every short-lived entry to Pebble.
+	cached := s.listUncommitted(limit, func(info Info) bool { return isMatch(info) && (after == nil || info.Key.Compare(*after) > 0) })
+	infos, err := s.listTable(unconfirmedTable, after, limit, func(*changes) bool { return len(cached) > limit }, isMatch)
+	if err != nil || len(cached) > limit {
+		return infos, err
 	}
-	return s.listTable(unconfirmedTable, after, limit, isNeeded, func(info Info) bool {
-		return !info.Unconfirmed.IsEmpty() && isListed(info.PutTime)
-	})
+	infos = append(infos, cached...)
+	slices.SortStableFunc(infos, func(a, b Info) int { return a.Key.Compare(b.Key) })
+	infos = slices.CompactFunc(infos, func(a, b Info) bool { return a.Key == b.Key })
+	return infos[:min(len(infos), limit)], nil
+}
+
+// listUncommitted returns the matching fragments with unconfirmed blocks that have changed since the last commit began.
+// It can stop once it has more than limit.
+func (s *Store) listUncommitted(limit int, isMatch func(Info) bool) (infos []Info) {
+	var buffer [1]location
+	for index, found := uint(0), true; found && len(infos) <= limit; {
+		s.mutex.lockInBackground()
+		for range changeStepSize {
+			if index, found = s.cache.unconfirmed.NextSet(index); !found {
+				break
+			}
+			if s.cache.changed.Test(index) {
+				e := s.cache.getEntry(slotIndex(index), buffer[:0])
+				if info := e.getInfo(s.cache.getSlot(slotIndex(index)).key); isMatch(info) {
+					infos = append(infos, info)
+				}
+			}
+			index++
+		}
+		s.mutex.Unlock()
+	}
+	return infos
 }
 
 // ListDamaged returns the fragments with damaged blocks.
 func (s *Store) ListDamaged(after *Key, limit int) ([]Info, error) {
 	return s.listTable(damagedTable, after, limit,
-		func(g *generation) bool { return g.hasNewDamage },
+		func(c *changes) bool { return c.hasNewDamage },
 		func(info Info) bool { return !info.Damaged.IsEmpty() })
 }
 
 // listTable returns the matching fragments whose keys are in table. isNeeded reports whether the
-// newest generation has a match.
-func (s *Store) listTable(table byte, after *Key, limit int, isNeeded func(*generation) bool, isMatch func(Info) bool) (infos []Info, err error) {
+// uncommitted changes must be included.
+func (s *Store) listTable(table byte, after *Key, limit int, isNeeded func(*changes) bool, isMatch func(Info) bool) (infos []Info, err error) {
 	if err := s.publishChanges(isNeeded); err != nil || limit <= 0 {
 		return nil, err
 	}

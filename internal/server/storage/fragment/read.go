@@ -66,13 +66,14 @@ func (s *Store) TryRead(r Range, destination []byte) bool {
 		return false
 	}
 	key, remaining := r.Key(), r.Blocks()
+	hash := s.hashKey(key)
+	var e entry
+	var locations [1]location
 	s.mutex.Lock()
-	e, isCached := s.cache.findEntry(s.hashKey(key), key)
-	isRunning := s.err == nil
-	s.mutex.Unlock()
-	if !isCached || !isRunning {
-		return false
+	if index := s.cache.findSlot(hash, &key); index != noSlot && s.err == nil {
+		e = s.cache.getEntry(index, locations[:0])
 	}
+	s.mutex.Unlock()
 	for _, l := range e.locations {
 		for first, count := range l.live.And(remaining).Runs() {
 			buffer := getSlotBuffer(count)

@@ -103,7 +103,10 @@ func (s *Store) replayRecord(position segmentlog.Position, prefix []byte) error 
 		return err
 	}
 	// A move is replayed as a put, because a full disk may have had its source removed.
-	if err := s.applyPut(h, position, duplicates); err != nil {
+	s.mutex.Lock()
+	err = s.applyPut(&h, position, duplicates)
+	s.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return s.markDamaged(h.key, func(*entry) Bitmap { return invalid.AndNot(duplicates) })

@@ -67,7 +67,7 @@ func (s *Store) runScrubPass(ctx context.Context) error {
 }
 
 func (s *Store) loadScrubCursor() (cursor []byte, err error) {
-	if err := s.publishChanges(func(g *generation) bool { return g.values[scrubCursorKey] != nil }); err != nil {
+	if err := s.publishChanges(func(c *changes) bool { return c.values[scrubCursorKey] != nil }); err != nil {
 		return nil, err
 	}
 	err = s.readIndex([]byte(scrubCursorKey), func(stored []byte) error {

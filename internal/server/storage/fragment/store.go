@@ -103,11 +103,13 @@ type Store struct {
 	mutex       priorityMutex
 	err         error
 	cache       cache
+	edit        edit
+	prefetchSum uint64              // see slotTable.prefetchSlots
 	applied     segmentlog.Position // of the last record that the index reflects
 	counters    counters
 	space       space
 	deadRecords deadRecords
-	filters     map[uint32]*groupFilters // of the groups that have fragments
+	filters     map[uint32]*groupFilters // of the groups that may have fragments outside the cache
 	// lastErasureSegment is the highest segment that was added to the erasure queue.
 	lastErasureSegment uint64
 }
@@ -145,7 +147,7 @@ func Open(options Options) (*Store, error) {
 		filters:               map[uint32]*groupFilters{},
 	}
 	s.stalls.initialize()
-	s.cache.initialize(&s.mutex, options.CacheBytes/4*3)
+	s.cache.initialize(&s.mutex, options.CacheBytes/4*3, s.addToFilters)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.options.FS = disk.NewDescriptorRetryingFS(s.ctx, options.FS)
 	s.indexFS = &disk.TrackingFS{FS: s.options.FS}
@@ -205,7 +207,7 @@ func (s *Store) stop(err error) bool {
 	s.err = err
 	s.cancel()
 	close(s.stopped)
-	s.cache.rotated.Broadcast()
+	s.cache.commitBegun.Broadcast()
 	return true
 }
 

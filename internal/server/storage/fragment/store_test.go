@@ -130,13 +130,13 @@ func TestLaterPagesOfListingAreCurrentWithoutCommit(t *testing.T) {
 		_, err = s.Apply([]Change{{Kind: Delete, Key: all[1].Key, Blocks: all[1].Live}, {Kind: Delete, Key: all[2].Key, Blocks: NewBitmap(0, 1)}})
 		require.NoError(t, err)
 
-		newest := s.cache.generations[0]
+		commitCount := s.cache.commitCount
 		page, err := s.ListGroup(0, &all[0].Key, 1)
 		require.NoError(t, err)
 		require.Len(t, page, 1)
 		require.Equal(t, all[2].Key, page[0].Key)
 		require.Equal(t, NewBitmap(1, 1), page[0].Live)
-		require.Same(t, newest, s.cache.generations[0])
+		require.Equal(t, commitCount, s.cache.commitCount)
 	})
 }
 
