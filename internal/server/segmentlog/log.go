@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
@@ -73,8 +74,11 @@ type Options struct {
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
-	// OnBatchDone, if set, runs on the writer goroutine after the callbacks of each group commit.
+	// OnBatchDone, if set, runs after the callbacks of each group commit.
 	OnBatchDone func()
+	// Executor, if set, runs the callbacks instead of the writer goroutine, and a write starts only at the end of its
+	// turn. It must outlast the log, and must not call a method that waits.
+	Executor *executor.Executor
 }
 
 // Usage is the size of a log.
@@ -100,21 +104,25 @@ type Log struct {
 	stopped   chan struct{} // closed when the writer goroutine has returned
 	// renewalPosition is where the writer goroutine preallocates again.
 	renewalPosition Position
+	// submitHook runs submitBatches. It is nil without Options.Executor.
+	submitHook *executor.Hook
 
-	mutex        failstop.Mutex // never held during I/O
-	batchQueued  sync.Cond
-	batchDone    sync.Cond
-	queue        []*batch
-	freeBatches  []*batch
-	tail         Position  // of the next record
-	segments     []Segment // ascending
-	spares       []Segment
-	active       *handle // the unsealed segment; only the writer goroutine replaces it
-	handles      *simplelru.LRU[uint64, *handle]
-	usage        Usage
-	pendingBytes atomic.Int64 // changed with the mutex held
-	err          error
-	closed       bool
+	mutex       failstop.Mutex // never held during I/O
+	batchQueued sync.Cond
+	// undeliveredCount is the number of finished batches whose callbacks have not returned.
+	undeliveredCount int
+	batchDone        sync.Cond
+	queue            []*batch
+	freeBatches      []*batch
+	tail             Position  // of the next record
+	segments         []Segment // ascending
+	spares           []Segment
+	active           *handle // the unsealed segment; only the writer goroutine replaces it
+	handles          *simplelru.LRU[uint64, *handle]
+	usage            Usage
+	pendingBytes     atomic.Int64 // changed with the mutex held
+	err              error
+	closed           bool
 
 	reserveFiles []reserveFile // by ascending size
 	// reservedTailEnd is the usable size of the tail's segment if that is a reserve file, and else 0.
@@ -145,6 +153,9 @@ func Open(options Options) (*Log, error) {
 	}
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
+	if options.Executor != nil {
+		l.submitHook = options.Executor.NewHook(l.submitBatches)
+	}
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)
 		err = l.startSegment(l.tail.Segment, nil)
@@ -160,7 +171,7 @@ func Open(options Options) (*Log, error) {
 // MaxPendingBytes are pending.
 //
 // Unless Append returns an error, done is called once the record is durable or has failed. done may
-// be nil. Callbacks run on the writer goroutine in log order, so they must not wait for the log.
+// be nil. Callbacks run on one goroutine in log order, so they must not wait for the log.
 func (l *Log) Append(done func(Position, error), parts ...[]byte) (Position, error) {
 	return l.appendRecord(done, parts, true)
 }
@@ -234,6 +245,7 @@ func (l *Log) waitForWriter(prepare func()) error {
 		b.callbacks = append(b.callbacks, callback{done: func(_ Position, err error) { result <- err }})
 	}
 	l.mutex.Unlock()
+	l.submitBatches()
 	return <-result
 }
 

@@ -31,6 +31,8 @@ type batch struct {
 	callbacks []callback
 	// reserveFile, if set, is the file of the segment that the batch starts. It is zeroed once used.
 	reserveFile *reserveFile
+	// isSubmitted lets the writer take the batch. Records can join it until then.
+	isSubmitted bool
 }
 
 type callback struct {
@@ -53,8 +55,21 @@ func (l *Log) getTailBatch() *batch {
 	}
 	b.start = l.tail
 	l.queue = append(l.queue, b)
-	l.batchQueued.Signal()
+	if b.isSubmitted = l.submitHook == nil; b.isSubmitted {
+		l.batchQueued.Signal()
+	} else {
+		l.submitHook.Schedule()
+	}
 	return b
+}
+
+func (l *Log) submitBatches() {
+	l.mutex.Lock()
+	for _, b := range l.queue {
+		b.isSubmitted = true
+	}
+	l.mutex.Unlock()
+	l.batchQueued.Signal()
 }
 
 func (l *Log) queueRecord(done func(Position, error), h header, parts [][]byte) Position {
@@ -77,6 +92,7 @@ func (l *Log) queueRecord(done func(Position, error), h header, parts [][]byte) 
 
 func (l *Log) runWriter() {
 	defer close(l.stopped)
+	defer l.waitForCallbacks()
 	for b := l.takeBatch(); b != nil; b = l.takeBatch() {
 		if err := l.writeBatch(b); err != nil {
 			l.failBatches(b, fmt.Errorf("log %s, %v: %w", l.options.Directory, b.start, err))
@@ -90,11 +106,11 @@ func (l *Log) runWriter() {
 func (l *Log) takeBatch() *batch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.queue) == 0 {
-		if l.closed {
-			return nil
-		}
+	for !l.closed && (len(l.queue) == 0 || !l.queue[0].isSubmitted) {
 		l.batchQueued.Wait()
+	}
+	if len(l.queue) == 0 {
+		return nil
 	}
 	b := l.queue[0]
 	l.queue = slices.Delete(l.queue, 0, 1)
@@ -103,6 +119,7 @@ func (l *Log) takeBatch() *batch {
 
 func (l *Log) writeBatch(b *batch) error {
 	if l.active == nil || l.active.segment.Number != b.start.Segment {
+		l.waitForCallbacks() // See ListSegments.
 		if err := l.sealActiveSegment(); err != nil {
 			return err
 		}
@@ -174,7 +191,25 @@ func (l *Log) failBatches(first *batch, err error) {
 	}
 }
 
+// finishBatch has the callbacks of b run.
 func (l *Log) finishBatch(b *batch, err error) {
+	l.mutex.Lock()
+	l.undeliveredCount++
+	l.mutex.Unlock()
+	if e := l.options.Executor; e == nil || !e.Post(func() { l.deliverResults(b, err) }) {
+		l.deliverResults(b, err)
+	}
+}
+
+func (l *Log) waitForCallbacks() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.undeliveredCount > 0 {
+		l.batchDone.Wait()
+	}
+}
+
+func (l *Log) deliverResults(b *batch, err error) {
 	for _, c := range b.callbacks {
 		c.done(c.position, err)
 	}
@@ -185,6 +220,7 @@ func (l *Log) finishBatch(b *batch, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.pendingBytes.Add(-int64(len(b.data)))
+	l.undeliveredCount--
 	l.batchDone.Broadcast()
 	if len(l.freeBatches) < maxFreeBatches && cap(b.data) <= 3*maxBatchSize {
 		*b = batch{data: b.data[:0], headers: b.headers[:0], callbacks: b.callbacks[:0]}

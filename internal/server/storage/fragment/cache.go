@@ -85,7 +85,10 @@ func (c *cache) getEntry(index slotIndex, buffer []location) entry {
 
 // addEntry gives a slot to a key that has none, and whose entry in Pebble is e.
 func (c *cache) addEntry(hash keyHash, key *Key, e *entry) slotIndex {
-	for c.slotCount+largeEntryWeight*len(c.largeEntries) >= c.maxSlotCount && c.evictSlot() {
+	for c.slotCount+largeEntryWeight*len(c.largeEntries) >= c.maxSlotCount {
+		if !c.evictSlot() {
+			break
+		}
 	}
 	index := c.insertSlot(hash, key)
 	c.storeEntry(index, e)
@@ -194,11 +197,12 @@ func (c *cache) copySlot(index slotIndex) slotCopy {
 // copyCommitted appends more slots of the running commit to page, and none at the end. cursor starts at 0.
 func (c *cache) copyCommitted(page []slotCopy, cursor *uint) []slotCopy {
 	page, c.copies = append(page, c.copies...), nil
-	for found := true; len(page) < scanStepSize; {
-		if *cursor, found = c.uncopied.NextSet(*cursor); !found {
+	for len(page) < scanStepSize {
+		index, found := c.uncopied.NextSet(*cursor)
+		if !found {
 			break
 		}
-		page = append(page, c.copySlot(slotIndex(*cursor)))
+		page, *cursor = append(page, c.copySlot(slotIndex(index))), index
 	}
 	return page
 }

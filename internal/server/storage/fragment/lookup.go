@@ -83,9 +83,9 @@ func (s *Store) beginEdit(key *Key, hash keyHash) (*edit, error) {
 	} else {
 		e.previous = s.cache.getEntry(index, e.previous.locations[:0])
 	}
-	locations := append(e.next.locations[:0], e.previous.locations...)
+	buffer := e.next.locations[:0]
 	e.next = e.previous
-	e.next.locations = locations
+	e.next.locations = append(buffer, e.previous.locations...) //nolint:gocritic // It is the same slice.
 	return e, nil
 }
 
