@@ -12,15 +12,16 @@ const maxIdleCount = 256
 // Group is like a sync.WaitGroup that is used through Go: a task never waits for another. The zero value
 // is ready. Its idle goroutines run until Close.
 type Group struct {
-	goroutines sync.WaitGroup
-
 	mutex sync.Mutex
 	// idle is a stack, because the goroutine that finished last is the most likely to be in a CPU cache.
 	idle     []chan func()
 	isClosed bool
+	// goroutineCount includes the idle ones. exited is signaled when it reaches 0.
+	goroutineCount int
+	exited         sync.Cond
 }
 
-// Go runs task on an idle goroutine, or on a new one. It does not block.
+// Go runs task on an idle goroutine, or on a new one. It does not block, and may run concurrently with Close.
 func (g *Group) Go(task func()) {
 	if tasks := g.popIdle(); tasks != nil {
 		tasks <- task
@@ -36,21 +37,36 @@ func (g *Group) Close() {
 		close(tasks)
 	}
 	g.idle, g.isClosed = nil, true
+	if g.exited.L == nil {
+		g.exited.L = &g.mutex
+	}
+	for g.goroutineCount > 0 {
+		g.exited.Wait()
+	}
 	g.mutex.Unlock()
-	g.goroutines.Wait()
 }
 
 func (g *Group) startGoroutine(task func()) {
 	tasks := make(chan func(), 1)
 	tasks <- task
-	g.goroutines.Go(func() {
+	g.countGoroutines(1)
+	go func() {
+		defer g.countGoroutines(-1)
 		for task := range tasks {
 			task()
 			if !g.pushIdle(tasks) {
 				return
 			}
 		}
-	})
+	}()
+}
+
+func (g *Group) countGoroutines(delta int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.goroutineCount += delta; g.goroutineCount == 0 {
+		g.exited.Broadcast()
+	}
 }
 
 func (g *Group) pushIdle(tasks chan func()) bool {

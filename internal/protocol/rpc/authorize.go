@@ -4,7 +4,7 @@ import "context"
 
 // Authorizer decides whether a client may make a request. Requests of servers are not passed to it.
 type Authorizer interface {
-	// CheckRequest runs on the connection's reader and must not block. If it cannot decide, it
+	// CheckRequest runs on the connection's executor and must not block. If it cannot decide, it
 	// returns a function that does in bounded time, and the request loses its position in the arrival order.
 	CheckRequest(caller Peer, methodName string, request Message) (decide func(context.Context) error, err error)
 }
@@ -50,7 +50,7 @@ func (call *serverCall) dispatchIfAuthorized(request Message) {
 				call.reply(nil, err)
 				return
 			}
-			call.dispatchWhenReserved(request)
+			call.resumeOnExecutor(func() { call.dispatchWhenReserved(request) })
 		})
 	}
 }

@@ -2,8 +2,8 @@ package rpc
 
 import "time"
 
-// A write costs each side a system call and the receiver a wakeup, however many frames it has. So both
-// sides hold frames back, but only when more are about to follow (journal/wakeups.md).
+// A write costs each side a system call and the receiver a wakeup, however many frames it has. So a pool without an executor
+// can hold requests back, but only when more are about to follow (journal/wakeups.md).
 const (
 	// maxBatchDelay bounds how long a request waits for others.
 	maxBatchDelay = time.Millisecond
@@ -74,23 +74,4 @@ func (b *requestBatch) reset() {
 	if b.timer != nil {
 		b.timer.Stop()
 	}
-}
-
-// bufferedReader is a Conn that can have received more than its reader has consumed.
-type bufferedReader interface {
-	// setBeforeRefill makes Read call hook whenever it needs more bytes from the network.
-	setBeforeRefill(hook func())
-}
-
-// batchInlineResponses lets the responses to requests that arrived together leave together.
-func (c *serverConn) batchInlineResponses() {
-	if reader, ok := c.conn.(bufferedReader); ok {
-		c.isReaderFlushing = true
-		reader.setBeforeRefill(func() { c.sender.flush(0) })
-	}
-}
-
-// canLeaveFlushToReader reports whether the reader will flush the call's queued response before it waits.
-func (call *serverCall) canLeaveFlushToReader() bool {
-	return call.conn.isReaderFlushing && call.isDispatching.Load() && call.conn.sender.queuedBytes.Load() <= coalesceSize
 }

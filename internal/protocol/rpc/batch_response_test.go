@@ -7,27 +7,34 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/base/executor"
 )
 
-// segmentConn receives one segment per refill, and records the size of each write after the preamble.
+// segmentConn receives one segment per turn, and records the size of each write after the preamble.
 type segmentConn struct {
 	streamConn
-	segments     [][]byte
-	buffered     []byte
-	beforeRefill func()
-	writeSizes   []int
+	segments   chan []byte
+	buffered   []byte
+	wakeReader func()
+	writeSizes []int
 }
 
-func (c *segmentConn) setBeforeRefill(hook func()) { c.beforeRefill = hook }
+func (c *segmentConn) Attach(e *executor.Executor, onReadable func()) error {
+	c.wakeReader = func() { e.Post(onReadable) }
+	return nil
+}
 
 func (c *segmentConn) Read(destination []byte) (int, error) {
 	if len(c.buffered) == 0 {
-		c.beforeRefill()
-		synctest.Wait()
-		if len(c.segments) == 0 {
-			return 0, io.EOF
+		select {
+		case c.buffered = <-c.segments:
+		default:
+			return 0, ErrWouldBlock
 		}
-		c.buffered, c.segments = c.segments[0], c.segments[1:]
+	}
+	if c.buffered == nil {
+		return 0, io.EOF
 	}
 	size := copy(destination, c.buffered)
 	c.buffered = c.buffered[size:]
@@ -51,8 +58,15 @@ func TestResponsesToRequestsThatArrivedTogetherShareAWrite(t *testing.T) {
 		frame := buildFrame(t, kindRequest)
 		// A response must not wait for the rest of a later request.
 		partial := append(slices.Repeat(frame, 3), frame[:headerSize+1]...)
-		conn := &segmentConn{segments: [][]byte{[]byte(testPreamble), frame, partial, frame[headerSize+1:]}}
-		require.ErrorIs(t, serveConn(server, conn, Peer{Role: RoleClient}, nil), io.EOF)
+		conn := &segmentConn{segments: make(chan []byte, 1)}
+		var cause error
+		serveConn(server, conn, Peer{Role: RoleClient}, nil, func(err error) { cause = err })
+		for _, segment := range [][]byte{[]byte(testPreamble), frame, partial, frame[headerSize+1:], nil} {
+			conn.segments <- segment
+			conn.wakeReader()
+			synctest.Wait()
+		}
+		require.ErrorIs(t, cause, io.EOF)
 		require.Equal(t, []int{len(frame), 3 * len(frame), len(frame)}, conn.writeSizes)
 	})
 }

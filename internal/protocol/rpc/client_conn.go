@@ -75,6 +75,9 @@ type clientConn struct {
 	monitor              *peer.Monitor
 	// isReadingBulk is set during the payload of a bulk response. The reader owns it.
 	isReadingBulk bool
+	// source is conn, or the result of loop.attach if the pool has an executor.
+	source io.Reader
+	loop   readLoop
 
 	mutex           sync.Mutex
 	conn            Conn
@@ -96,6 +99,9 @@ func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientCon
 	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
 	c.monitor = pool.link.NewMonitor(time.Now(), previous != nil)
 	c.sender.initialize(&pool.queuedBytes)
+	if pool.executor != nil {
+		c.sender.setExecutor(pool.executor)
+	}
 	c.sender.isPeerReceiving = func() bool { return time.Since(c.getStatus().TransferTime) < writeTimeout/2 }
 	c.handshakeTimeout = clientHandshakeTimeout
 	c.nextHandshakeTimeout.Store(int64(redialHandshakeTimeout))
@@ -111,8 +117,8 @@ func (c *clientConn) isRedialDue(isCall bool) bool {
 	return failure != nil && (isCall && !time.Now().Before(failure.redialTime) || !time.Now().Before(failure.idleRedialTime))
 }
 
-// connect establishes the connection. Responses are read on a new goroutine, whose stack the
-// handshake has not grown.
+// connect establishes the connection. Responses are read on the pool's executor, or else on a new goroutine, whose
+// stack the handshake has not grown.
 func (c *clientConn) connect() {
 	conn, err := c.dial()
 	if err != nil {
@@ -125,11 +131,19 @@ func (c *clientConn) connect() {
 	c.mutex.Unlock()
 	if c.failure.Load() != nil {
 		conn.Close()
+	} else {
+		c.sendPing()
+		c.sender.start(conn)
+	}
+	if c.pool.executor == nil {
+		c.pool.goroutines.Go(func() { c.fail(c.classifyError(c.readResponses())) })
 		return
 	}
-	c.sendPing()
-	c.sender.start(conn)
-	c.pool.goroutines.Go(func() { c.fail(c.classifyError(c.readResponses())) })
+	c.pool.goroutines.Add(1)
+	c.loop.start(&frameReader{source: c, handler: c}, func(cause error) {
+		c.fail(c.classifyError(cause))
+		c.pool.goroutines.Done()
+	})
 }
 
 func (c *clientConn) dial() (Conn, error) {
@@ -150,6 +164,9 @@ func (c *clientConn) dial() (Conn, error) {
 	}
 	if err == nil {
 		err = c.pool.admitServer(c, server.Name)
+	}
+	if c.source = conn; err == nil && c.pool.executor != nil {
+		c.source, err = c.loop.attach(c.pool.executor, conn)
 	}
 	if err != nil {
 		conn.Close()
@@ -214,9 +231,11 @@ func (c *clientConn) fail(err error) {
 	if conn == nil {
 		err = notSentError{err}
 	}
-	for _, call := range calls {
-		call.finish(err)
-	}
+	c.pool.runCallbacks(func() {
+		for _, call := range calls {
+			call.finish(err)
+		}
+	})
 }
 
 // addCall registers call, and returns its ID and the number of calls in flight.
@@ -252,49 +271,53 @@ func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {
 
 // Read reports the connection's bytes to the monitor.
 func (c *clientConn) Read(destination []byte) (int, error) {
-	size, err := c.conn.Read(destination)
-	c.monitor.RecordRead(time.Now(), size, c.isReadingBulk)
+	size, err := c.source.Read(destination)
+	if size > 0 {
+		c.monitor.RecordRead(time.Now(), size, c.isReadingBulk)
+	}
 	return size, err
 }
 
 func (c *clientConn) readResponses() error {
-	reader := &frameReader{source: c}
-	if err := reader.readPreamble(); err != nil {
-		return err
-	}
-	c.monitor.RecordEstablishment()
+	reader := &frameReader{source: c, handler: c}
 	for {
-		h, err := reader.readHeader()
-		switch {
-		case err != nil:
-		case h.kind == kindResponse || h.kind == kindError:
-			err = c.readResponse(reader, h)
-			c.flushCompleteBatch()
-		case h.kind == kindPong && h.payloadSize == 0:
-			c.recordPong(h.callID)
-		default:
-			err = newUnexpectedFrameError(h)
-		}
-		if err != nil {
+		if err := reader.readFrame(); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *clientConn) readResponse(reader *frameReader, h header) error {
-	c.isReadingBulk = h.payloadSize >= peer.MinBulkSize
-	payload, err := reader.readPayload(h)
-	c.isReadingBulk = false
-	if err != nil {
-		return err
+func (c *clientConn) handlePreamble() { c.monitor.RecordEstablishment() }
+
+// beginFrame allocates a new buffer, which the decoded response aliases.
+func (c *clientConn) beginFrame(h header) ([]byte, error) {
+	switch {
+	case h.kind == kindResponse || h.kind == kindError:
+		c.isReadingBulk = h.payloadSize >= peer.MinBulkSize
+		return make([]byte, h.payloadSize), nil
+	case h.kind == kindPong && h.payloadSize == 0:
+		return nil, nil
 	}
+	return nil, newUnexpectedFrameError(h)
+}
+
+func (c *clientConn) endFrame(h header, payload []byte) {
+	if c.isReadingBulk = false; h.kind == kindPong {
+		c.recordPong(h.callID)
+		return
+	}
+	c.handleResponse(h, payload)
+	c.flushCompleteBatch()
+}
+
+func (c *clientConn) handleResponse(h header, payload []byte) {
 	call, ok := c.takeCall(h.callID)
 	if !ok {
-		return nil // The call has timed out or was canceled.
+		return // The call has timed out or was canceled.
 	}
 	c.monitor.RecordResponse(time.Now(), call.monitored)
 	c.pool.traffic.recordResponse(h.payloadSize, call.step)
-	var callErr error
+	var callErr, err error
 	if h.kind == kindError {
 		remote := new(errorPayload)
 		err = remote.UnmarshalVTUnsafe(payload)
@@ -306,5 +329,4 @@ func (c *clientConn) readResponse(reader *frameReader, h header) error {
 		callErr = errcode.New(errcode.Unavailable, "decode %s response from %s: %v", call.method.name, c.target.address, err)
 	}
 	call.finish(callErr)
-	return nil
 }

@@ -91,13 +91,10 @@ func isAnnouncement(h header) bool {
 	return h.kind == kindRequest && h.methodID == announcementMethodID && h.payloadSize == announcementSize
 }
 
-func (c *serverConn) readAnnouncement(reader *frameReader, h header) error {
-	payload, err := reader.readPayload(h)
-	c.clusterID = binary.BigEndian.Uint64(payload)
-	if err == nil && c.isOtherCluster() && c.server.onOtherCluster != nil {
+func (c *serverConn) recordAnnouncement(payload []byte) {
+	if c.clusterID = binary.BigEndian.Uint64(payload); c.isOtherCluster() && c.server.onOtherCluster != nil {
 		c.server.onOtherCluster(c.peer, c.clusterID)
 	}
-	return err
 }
 
 // isOtherCluster reports whether the cluster IDs of both ends are known and differ.

@@ -25,10 +25,11 @@
 //     The elements of a client's request are counted before it is decoded, and the memory of a large
 //     response is reserved before its handler runs.
 //   - The connections of one identity share one account, which cannot exhaust a limit of the server.
-//   - Frames are written in batches under load, but those of a lone call never wait.
+//   - The frames of one turn of an executor share a write, but those of a lone call never wait.
 //   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not
 //     executed, and Unavailable that it may have been.
 //   - A call may take any time, but a server that answers no ping loses its connection.
 //   - A timeout does not count the time that a call spends behind other bytes on a working link (package peer).
-//   - An idle connection has one goroutine on each side, and no timer or send buffer.
+//   - An idle connection has no timer or send buffer. It has a goroutine only in a Pool without an executor, and on systems without epoll.
+//   - An executor never waits for a peer. Goroutines do the handshakes, read the payloads above 64 KiB, and write what the kernel does not take at once.
 package rpc

@@ -39,7 +39,7 @@ func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, add
 func (m *Method[Request, Response]) StartForwardedObserved(pool *Pool, proxyAddress, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
 	outer := &envelope{methodID: m.id, name: address, request: m.addMutationID(any(request).(Message))}
 	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
-		go observer.HandleResult(errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
+		pool.reportFailure(observer, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
 		return
 	}
 	typed := Method[envelope, Response]{forwardMethod.descriptor}

@@ -87,15 +87,62 @@ func encodeTimeout(timeout time.Duration) uint32 {
 	return uint32(min((timeout-1)/time.Millisecond+1, math.MaxUint32))
 }
 
-// frameReader decodes a stream. It has no buffer, because TLS buffers a record already.
+// frameHandler is one side of a connection.
+type frameHandler interface {
+	// handlePreamble follows a valid preamble.
+	handlePreamble()
+	// beginFrame returns the destination of the payload, or nil to discard that. An error ends the connection.
+	beginFrame(h header) (payload []byte, err error)
+	// endFrame gets the result of beginFrame, filled.
+	endFrame(h header, payload []byte)
+}
+
+// frameReader decodes a stream. After ErrWouldBlock, each method can be called again and continues. It has no buffer, because TLS
+// buffers a record already.
 type frameReader struct {
 	source  io.Reader
+	handler frameHandler
+
+	hasPreamble, hasHeader bool
+	header                 header
+	payload                []byte
+	// offset counts the bytes that have been read of the preamble, the header or the payload.
+	offset  int
 	scratch [headerSize]byte
+}
+
+// readFrame passes the next frame to the handler.
+func (r *frameReader) readFrame() error {
+	if err := r.readHeader(); err != nil {
+		return err
+	}
+	if err := r.readPayload(); err != nil {
+		return err
+	}
+	payload := r.payload
+	r.hasHeader, r.payload, r.offset = false, nil, 0
+	r.handler.endFrame(r.header, payload)
+	return nil
+}
+
+// fill reads destination from r.offset on.
+func (r *frameReader) fill(destination []byte) error {
+	for r.offset < len(destination) {
+		size, err := r.source.Read(destination[r.offset:])
+		switch r.offset += size; {
+		case err == nil || r.offset == len(destination):
+		case err == io.EOF && r.offset > 0:
+			return io.ErrUnexpectedEOF
+		default:
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *frameReader) readPreamble() error {
 	preamble := r.scratch[:PreambleSize]
-	if _, err := io.ReadFull(r.source, preamble); err != nil {
+	if err := r.fill(preamble); err != nil {
 		return err
 	}
 	if string(preamble[:len(magic)]) != magic {
@@ -104,36 +151,55 @@ func (r *frameReader) readPreamble() error {
 	if version := preamble[len(magic)]; version != format.Version {
 		return errcode.New(errcode.UnsupportedVersion, "peer has protocol version %d, expected %d", version, format.Version)
 	}
+	r.hasPreamble, r.offset = true, 0
+	r.handler.handlePreamble()
 	return nil
 }
 
-func (r *frameReader) readHeader() (header, error) {
-	if _, err := io.ReadFull(r.source, r.scratch[:]); err != nil {
-		return header{}, err
+// readHeader does nothing if the current frame has its header.
+func (r *frameReader) readHeader() (err error) {
+	if r.hasHeader {
+		return nil
+	}
+	if !r.hasPreamble {
+		if err := r.readPreamble(); err != nil {
+			return err
+		}
+	}
+	if err := r.fill(r.scratch[:]); err != nil {
+		return err
 	}
 	size := binary.BigEndian.Uint32(r.scratch[:])
 	if size > MaxMessageSize {
-		return header{}, errcode.New(errcode.TooLarge, "frame payload has %d bytes, limit %d", size, MaxMessageSize)
+		return errcode.New(errcode.TooLarge, "frame payload has %d bytes, limit %d", size, MaxMessageSize)
 	}
-	return header{
+	r.hasHeader, r.offset, r.header = true, 0, header{
 		payloadSize:   int(size),
 		kind:          frameKind(r.scratch[4]),
 		methodID:      binary.BigEndian.Uint16(r.scratch[5:]),
 		callID:        binary.BigEndian.Uint64(r.scratch[7:]),
 		timeoutMillis: binary.BigEndian.Uint32(r.scratch[15:]),
-	}, nil
-}
-
-// readPayload allocates a new buffer, which the decoded message aliases.
-func (r *frameReader) readPayload(h header) ([]byte, error) {
-	payload := make([]byte, h.payloadSize)
-	_, err := io.ReadFull(r.source, payload)
-	return payload, err
-}
-
-func (r *frameReader) discardPayload(h header) error {
-	_, err := io.CopyN(io.Discard, r.source, int64(h.payloadSize))
+	}
+	r.payload, err = r.handler.beginFrame(r.header)
 	return err
+}
+
+// getUnreadSize returns the rest of the current frame, which has its header.
+func (r *frameReader) getUnreadSize() int { return r.header.payloadSize - r.offset }
+
+func (r *frameReader) readPayload() error {
+	if r.payload != nil || r.getUnreadSize() == 0 {
+		return r.fill(r.payload)
+	}
+	discarded := getBuffer(minBufferSize)
+	defer discarded.release()
+	for r.getUnreadSize() > 0 {
+		size, err := r.source.Read(discarded.data[:min(r.getUnreadSize(), minBufferSize)])
+		if r.offset += size; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newUnexpectedFrameError(h header) error {

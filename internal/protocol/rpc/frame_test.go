@@ -39,7 +39,9 @@ func buildFrame(t testing.TB, kind frameKind) []byte {
 func readAsServer(t *testing.T, stream []byte) error {
 	server := NewServer(nil)
 	errorEchoMethod.Handle(server, func(_ context.Context, _ Peer, request *errorPayload) (*errorPayload, error) { return request, nil })
-	err := serveConn(server, streamConn{stream: bytes.NewReader(stream)}, Peer{Role: RoleClient}, nil)
+	ended := make(chan error)
+	serveConn(server, streamConn{stream: bytes.NewReader(stream)}, Peer{Role: RoleClient}, nil, func(cause error) { ended <- cause })
+	err := <-ended
 	server.Close()
 	require.Zero(t, server.accounts.totalsByRole[RoleClient].conns.Load())
 	require.Zero(t, server.accounts.totalsByRole[RoleClient].requestMemory.Load())
@@ -51,7 +53,7 @@ func readAsClient(t *testing.T, stream []byte) error {
 	pool := NewPool(nil)
 	defer pool.Close()
 	c := newClientConn(pool, endpoint{}, nil)
-	c.conn = streamConn{stream: bytes.NewReader(stream)}
+	c.source = streamConn{stream: bytes.NewReader(stream)}
 	completionCount := 0
 	_, _, err := c.addCall(pendingCall{method: &errorEchoMethod.descriptor, response: new(errorPayload), complete: func(error) { completionCount++ }})
 	require.NoError(t, err)

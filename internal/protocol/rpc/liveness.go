@@ -49,8 +49,12 @@ func (c *clientConn) runTick() {
 	}
 	c.mutex.Unlock()
 
-	for _, call := range expired {
-		call.finish(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
+	if len(expired) > 0 {
+		c.pool.runCallbacks(func() {
+			for _, call := range expired {
+				call.finish(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
+			}
+		})
 	}
 	switch {
 	case conn == nil: // dialTimeout and c.handshakeTimeout apply.
@@ -59,8 +63,12 @@ func (c *clientConn) runTick() {
 	case actions.NeedsPing:
 		c.sendPing()
 	}
-	for _, observer := range observers {
-		observer.HandleStatusChange()
+	if len(observers) > 0 {
+		c.pool.runCallbacks(func() {
+			for _, observer := range observers {
+				observer.HandleStatusChange()
+			}
+		})
 	}
 	if actions.HasReceived {
 		for direction := range c.pool.windows {

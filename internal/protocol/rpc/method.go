@@ -90,7 +90,7 @@ func (d *descriptor) newContextError(ctx context.Context, address string) error 
 }
 
 // Start sends request without blocking, and has encoded it on return. Requests that one goroutine
-// starts arrive in order. callback runs exactly once, never on the calling goroutine, and must not
+// starts arrive in order. callback runs exactly once, never within Start, and must not
 // block. A timeout of 0 means none; expiry is noticed within 100 ms and gives Unavailable.
 // Time that the call spends behind other bytes on a working link does not count.
 func (m *Method[Request, Response]) Start(pool *Pool, address string, request *Request, timeout time.Duration, callback func(*Response, error)) {
@@ -107,7 +107,7 @@ type Timeout struct {
 	Timer *progress.Timer
 }
 
-// CallObserver receives the events of one request. Its methods never run on the goroutine that starts the request, and must not block.
+// CallObserver receives the events of one request. Its methods never run within the call that starts the request, and must not block.
 type CallObserver interface {
 	// HandleResult runs exactly once. If err is nil, the response has been decoded.
 	HandleResult(err error)
@@ -120,7 +120,7 @@ type CallObserver interface {
 func (m *Method[Request, Response]) StartObserved(pool *Pool, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: timeout, observer: observer}
 	if _, _, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout.Duration); err != nil {
-		go observer.HandleResult(notSentError{err})
+		pool.reportFailure(observer, notSentError{err})
 	}
 }
 
@@ -158,39 +158,19 @@ func (m *Method[Request, Response]) Handle(server *Server, handle func(ctx conte
 }
 
 func (m *Method[Request, Response]) registerTask(server *Server, handle func(context.Context, *serverCall, *Request) (*Response, error)) {
-	m.register(server, false, func(call *serverCall, request Message) {
-		server.handlerTasks.Go(func() {
-			defer call.recoverPanic()
-			ctx, cancel := call.newContext()
-			defer cancel()
-			response, err := handle(ctx, call, any(request).(*Request))
-			call.reply(any(response).(Message), err)
-		})
+	m.HandleCall(server, func(c Call[Response], request *Request) {
+		c.RunOnWorker(func(ctx context.Context) (*Response, error) { return handle(ctx, c.call, request) })
 	})
 }
 
-// HandleInline serves the method on the connection's reader goroutine, in arrival order, so handle
-// must not block for long. reply must be called once, from any goroutine. It does not block, and has
-// encoded the response on return.
+// HandleInline is HandleCall for a handler that needs only the Call's GetCaller and Reply.
 func (m *Method[Request, Response]) HandleInline(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
-	m.registerInline(server, false, handle)
+	m.HandleCall(server, func(call Call[Response], request *Request) { handle(call.GetCaller(), request, call.Reply) })
 }
 
-// HandleBorrowed is like HandleInline, but the bytes and strings of request are valid only until handle
-// returns. It saves a handler that copies them anyway an allocation of the request's size.
+// HandleBorrowed is HandleInline for HandleBorrowedCall.
 func (m *Method[Request, Response]) HandleBorrowed(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
-	m.registerInline(server, true, handle)
-}
-
-func (m *Method[Request, Response]) registerInline(server *Server, isBorrowing bool, handle func(Peer, *Request, func(*Response, error))) {
-	m.register(server, isBorrowing, func(call *serverCall, request Message) {
-		handle(call.caller, any(request).(*Request), func(response *Response, err error) {
-			call.reply(any(response).(Message), err)
-		})
-		if call.payloadBuffer != nil {
-			call.payloadBuffer.release()
-		}
-	})
+	m.HandleBorrowedCall(server, func(call Call[Response], request *Request) { handle(call.GetCaller(), request, call.Reply) })
 }
 
 func (m *Method[Request, Response]) register(server *Server, isBorrowing bool, dispatch func(*serverCall, Message)) {

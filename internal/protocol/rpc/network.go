@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -56,6 +57,24 @@ type Conn interface {
 	Handshake(ctx context.Context) (Peer, error)
 }
 
+// AttachableConn is a Conn that an executor can read without a goroutine.
+type AttachableConn interface {
+	Conn
+	// Attach makes Read fail with ErrWouldBlock instead of waiting. After that error, onReadable runs on e once Read may have another
+	// result, which includes a Close. Attach follows Handshake, and precedes Read and Write. If it fails with errors.ErrUnsupported, the
+	// connection is unchanged.
+	Attach(e *executor.Executor, onReadable func()) error
+}
+
+// ErrWouldBlock is the result of an attached connection's Read while no byte has arrived.
+var ErrWouldBlock net.Error = &wouldBlockError{}
+
+type wouldBlockError struct{}
+
+func (*wouldBlockError) Error() string   { return "read would block" }
+func (*wouldBlockError) Timeout() bool   { return false }
+func (*wouldBlockError) Temporary() bool { return true }
+
 // Listener accepts connections. After Close, Accept returns net.ErrClosed.
 type Listener interface {
 	Accept() (Conn, error)
@@ -70,8 +89,8 @@ type Network interface {
 	Listen(address string) (Listener, error)
 }
 
-// Observer receives a decoded request before its handler does. It runs on the reader goroutines of
-// all connections concurrently, and must not modify the request.
+// Observer receives a decoded request before its handler does. It runs on a goroutine, concurrently for
+// all connections, and delays only the requests of its own. It must not modify the request.
 type Observer func(caller Peer, methodName string, request Message)
 
 // ObserveRequests returns a Network whose servers report every request to observer.

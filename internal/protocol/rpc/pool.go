@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/peer"
 )
@@ -15,7 +16,9 @@ import (
 // Pool is the calling side: one lazily dialled, multiplexed connection per server. After a connection
 // fails, calls to its server fail at once for a short backoff. A Pool is safe for concurrent use.
 type Pool struct {
-	network     Network
+	network Network
+	// executor is nil unless SetExecutor was called.
+	executor    *executor.Executor
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -46,6 +49,24 @@ func NewPool(network Network) *Pool {
 		p.windows[direction].link, p.windows[direction].active = &p.link, map[*transfer]struct{}{}
 	}
 	return p
+}
+
+// SetExecutor makes e read the pool's connections and run the callbacks of its calls, and lets the requests of one turn of e share a
+// write. It must precede the first call. The caller closes e after the pool.
+func (p *Pool) SetExecutor(e *executor.Executor) { p.executor = e }
+
+// runCallbacks runs callbacks on the pool's executor, or at once if there is none or that is closed.
+func (p *Pool) runCallbacks(callbacks func()) {
+	if p.executor == nil || !p.executor.Post(callbacks) {
+		callbacks()
+	}
+}
+
+// reportFailure ends a call that has not started, but not on this stack.
+func (p *Pool) reportFailure(observer CallObserver, err error) {
+	if p.executor == nil || !p.executor.Post(func() { observer.HandleResult(err) }) {
+		go observer.HandleResult(err)
+	}
 }
 
 // Close fails all calls with Closed and waits for the connections to end. It must not be called from

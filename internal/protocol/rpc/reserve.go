@@ -36,7 +36,7 @@ func (call *serverCall) dispatchWhenReserved(request Message) {
 				call.reply(nil, err)
 				return
 			}
-			call.handler.dispatch(call, request)
+			call.resumeOnExecutor(func() { call.handler.dispatch(call, request) })
 		})
 	}
 }

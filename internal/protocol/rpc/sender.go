@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -48,6 +49,9 @@ type sender struct {
 	// isPeerReceiving, if not nil, postpones writeTimeout. A kernel unblocks a write only once much of its buffer has drained.
 	isPeerReceiving func() bool
 
+	// flushHook, if not nil, postpones writes to the end of an executor's turn.
+	flushHook *executor.Hook
+
 	// conn and nonblocking are set once, by start.
 	conn        Conn
 	nonblocking nonblockingWriter
@@ -62,6 +66,11 @@ type sender struct {
 func (s *sender) initialize(totalQueuedBytes counter) {
 	s.totalQueuedBytes = totalQueuedBytes
 	s.writing = true
+}
+
+// setExecutor makes the frames of one turn of e share a write. It precedes flush.
+func (s *sender) setExecutor(e *executor.Executor) {
+	s.flushHook = e.NewFlushHook(func() { s.flushNow(0) })
 }
 
 // start writes the preamble and then, in the background, the queue. The preamble fits into any empty
@@ -112,6 +121,14 @@ func (s *sender) enqueue(h header, payload Message) error {
 // flush makes sure that the queue is written, without blocking. callCount is the number of calls in
 // flight whose frames may follow at once.
 func (s *sender) flush(callCount int) {
+	if s.flushHook == nil {
+		s.flushNow(callCount)
+	} else if !s.flushHook.TrySchedule() {
+		s.flushNow(0)
+	}
+}
+
+func (s *sender) flushNow(callCount int) {
 	s.mutex.Lock()
 	if s.writing || len(s.queue) == 0 {
 		s.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/base/workers"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -41,6 +42,12 @@ type Server struct {
 	// onOtherCluster is the argument of ObserveOtherClusters, or nil.
 	onOtherCluster func(Peer, uint64)
 
+	// getExecutors starts the server's own executors at the first connection, unless NewServer got some.
+	getExecutors  func() []*executor.Executor
+	ownExecutors  []*executor.Executor
+	selector      func(Peer) *executor.Executor
+	rotationCount atomic.Uint32
+
 	// mutex orders Serve against Close, and serializes the copy-on-write updates of handlers.
 	mutex sync.Mutex
 }
@@ -55,15 +62,42 @@ type handler struct {
 	isBorrowing bool
 }
 
-// NewServer returns a Server without handlers. A nil logger discards.
-func NewServer(logger *slog.Logger) *Server {
+// NewServer returns a Server without handlers. A nil logger discards. The caller closes executors after the Server. Without
+// any, the Server has its own.
+func NewServer(logger *slog.Logger, executors ...*executor.Executor) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{logger: logger, accounts: newAccountTable(), maxConnCount: getMaxConnCount(GetDescriptorLimit())}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.handlers.Store(&map[uint16]*handler{})
+	s.getExecutors = sync.OnceValue(func() []*executor.Executor {
+		if len(executors) > 0 {
+			return executors
+		}
+		for range executor.GetDefaultCount() {
+			s.ownExecutors = append(s.ownExecutors, executor.New())
+		}
+		return s.ownExecutors
+	})
 	return s
+}
+
+// SetExecutorSelector must precede Serve. selector runs concurrently, once per connection, and may return nil for the default: the first
+// executor for a server's connection, and each in turn for a client's.
+func (s *Server) SetExecutorSelector(selector func(Peer) *executor.Executor) { s.selector = selector }
+
+func (s *Server) selectExecutor(peer Peer) *executor.Executor {
+	if s.selector != nil {
+		if selected := s.selector(peer); selected != nil {
+			return selected
+		}
+	}
+	executors := s.getExecutors()
+	if peer.Role != RoleClient {
+		return executors[0]
+	}
+	return executors[s.rotationCount.Add(1)%uint32(len(executors))]
 }
 
 func (s *Server) addHandler(h *handler) {
@@ -117,6 +151,9 @@ func (s *Server) Close() {
 	s.mutex.Unlock()
 	s.goroutines.Wait()
 	s.handlerTasks.Close()
+	for _, e := range s.ownExecutors {
+		e.Close()
+	}
 }
 
 func (s *Server) acceptConn(conn Conn, observer Observer) {
@@ -132,8 +169,11 @@ func (s *Server) acceptConn(conn Conn, observer Observer) {
 			s.closeConn(conn, err)
 			return
 		}
-		// The handshake has grown this goroutine's stack, so a new one serves the connection.
-		s.goroutines.Go(func() { s.closeConn(conn, serveConn(s, conn, peer, observer)) })
+		s.goroutines.Add(1)
+		serveConn(s, conn, peer, observer, func(cause error) {
+			s.closeConn(conn, cause)
+			s.goroutines.Done()
+		})
 	})
 }
 

@@ -30,93 +30,98 @@ type serverConn struct {
 	sender   sender
 	usage    usage
 	account  *account
-	// isReaderFlushing is set if the reader flushes before it waits for more requests.
-	isReaderFlushing bool
-	// clusterID is what the peer has announced, or 0. The reader owns it.
-	clusterID uint64
-
 	// sent is set by each frame sent and cleared by each read.
 	sent atomic.Bool
-	// unansweredTime is the time of the last report of progress, or of the first read after any other frame sent. The reader owns it.
+
+	// The executor of loop owns the rest.
+	loop   readLoop
+	source io.Reader
+	// clusterID is what the peer has announced, or 0.
+	clusterID uint64
+	// incoming is the admitted request whose payload is being read, or nil.
+	incoming *serverCall
+	// unansweredTime is the time of the last report of progress, or of the first read after any other frame sent.
 	unansweredTime time.Time
 }
 
-// serveConn reads requests until the connection ends, and returns the cause.
-func serveConn(server *Server, conn Conn, peer Peer, observer Observer) error {
+// serveConn passes conn to an executor. onEnd gets the cause of the connection's end, and must close it.
+func serveConn(server *Server, conn Conn, peer Peer, observer Observer, onEnd func(error)) {
 	account, err := server.accounts.addConn(peer, server.maxConnCount)
 	if err != nil {
-		return err
+		onEnd(err)
+		return
 	}
-	defer account.conns.Add(-1)
-	ctx, cancel := context.WithCancel(server.ctx)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	c := &serverConn{server: server, conn: conn, peer: peer, account: account, observer: observer, ctx: ctx, cancel: cancel, unansweredTime: time.Now()}
+	c := &serverConn{server: server, conn: conn, peer: peer, account: account, observer: observer, unansweredTime: time.Now()}
+	if c.source, err = c.loop.attach(server.selectExecutor(peer), conn); err != nil {
+		account.conns.Add(-1)
+		onEnd(err)
+		return
+	}
+	c.ctx, c.cancel = context.WithCancel(server.ctx)
+	stopClose := context.AfterFunc(c.ctx, func() { conn.Close() })
 	server.conns.Store(c, nil)
-	defer server.conns.Delete(c)
 	c.sender.initialize(&account.queuedBytes)
-	defer c.sender.close()
+	c.sender.setExecutor(c.loop.executor)
 	c.sender.start(conn)
-	c.batchInlineResponses()
-	return c.readRequests()
+	c.loop.start(&frameReader{source: c, handler: c}, func(cause error) {
+		if c.incoming != nil {
+			c.incoming.finish()
+		}
+		c.sender.close()
+		server.conns.Delete(c)
+		stopClose()
+		c.cancel()
+		account.conns.Add(-1)
+		onEnd(cause)
+	})
 }
 
 // Read reports progress to a client that has been sending for some time without an answer.
 func (c *serverConn) Read(destination []byte) (int, error) {
-	size, err := c.conn.Read(destination)
+	size, err := c.source.Read(destination)
+	if err != nil {
+		return size, err
+	}
 	interval := progressInterval
 	if size < len(destination) { // The rest of the frame is still in transit.
 		interval = timing.ProbeInterval
 	}
 	if c.sent.Swap(false) {
 		c.unansweredTime = time.Now()
-	} else if err == nil && time.Since(c.unansweredTime) >= interval {
+	} else if time.Since(c.unansweredTime) >= interval {
 		c.sendControlFrame(header{kind: kindPong}, nil)
 		// Otherwise only every second read would be reported, however far apart they are.
 		c.sent.Store(false)
 		c.unansweredTime = time.Now()
 	}
-	return size, err
+	return size, nil
 }
 
-func (c *serverConn) readRequests() error {
-	reader := &frameReader{source: c}
-	if err := reader.readPreamble(); err != nil {
-		return err
-	}
-	for {
-		h, err := reader.readHeader()
-		switch {
-		case err != nil:
-		case isAnnouncement(h):
-			err = c.readAnnouncement(reader, h)
-		case h.kind == kindRequest:
-			err = c.readRequest(reader, h)
-		case h.kind == kindPing && h.payloadSize == 0:
-			c.sendControlFrame(header{kind: kindPong, callID: h.callID}, nil)
-		default:
-			err = newUnexpectedFrameError(h)
+func (*serverConn) handlePreamble() {}
+
+func (c *serverConn) beginFrame(h header) ([]byte, error) {
+	switch {
+	case isAnnouncement(h):
+		return make([]byte, announcementSize), nil
+	case h.kind == kindRequest:
+		if c.incoming = c.admitOrRefuse(h, c.peer, c.account); c.incoming != nil {
+			return c.incoming.allocatePayload(), nil
 		}
-		if err != nil {
-			return err
-		}
+	case h.kind == kindPing && h.payloadSize == 0:
+		c.sendControlFrame(header{kind: kindPong, callID: h.callID}, nil)
+	default:
+		return nil, newUnexpectedFrameError(h)
 	}
+	return nil, nil
 }
 
-func (c *serverConn) readRequest(reader *frameReader, h header) error {
-	call := c.admitOrRefuse(h, c.peer, c.account)
-	if call == nil {
-		return reader.discardPayload(h)
+func (c *serverConn) endFrame(h header, payload []byte) {
+	if call := c.incoming; call != nil {
+		c.incoming = nil
+		call.dispatch(payload)
+	} else if isAnnouncement(h) {
+		c.recordAnnouncement(payload)
 	}
-	payload, err := call.readPayload(reader)
-	if err != nil {
-		call.finish()
-		return err
-	}
-	call.isDispatching.Store(true)
-	call.dispatch(payload)
-	call.isDispatching.Store(false)
-	return nil
 }
 
 // admitOrRefuse returns nil after it has sent a refusal.
@@ -181,8 +186,6 @@ func (c *serverConn) enqueue(h header, payload Message) error {
 	return c.sender.enqueue(h, payload)
 }
 
-func (c *serverConn) flush() { c.sender.flush(int(c.usage.calls.Load()) + 1) }
-
 // sendControlFrame sends a pong or an error even if the queue is full. A client that provokes more of
 // them without reading is disconnected.
 func (c *serverConn) sendControlFrame(h header, payload Message) {
@@ -191,7 +194,7 @@ func (c *serverConn) sendControlFrame(h header, payload Message) {
 	if queuedBytes >= 2*maxConnResponseBytes || isPastShare || c.enqueue(h, payload) != nil {
 		c.sender.abort()
 	}
-	c.flush()
+	c.sender.flush(0)
 }
 
 func (c *serverConn) sendError(callID uint64, err error) {
@@ -216,25 +219,23 @@ type serverCall struct {
 	header    header
 	startTime time.Time
 	finished  atomic.Bool
-	// isDispatching is set while the connection's reader runs the handler.
-	isDispatching atomic.Bool
 	// memory is the call's part of account.requestMemory, and reservedBytes of account.reservations.
 	memory, reservedBytes int64
-	// payloadBuffer holds the request if it is borrowed.
-	payloadBuffer *buffer
+	// payloadBuffer holds the request if it is borrowed, while payloadUserCount is positive.
+	payloadBuffer    *buffer
+	payloadUserCount atomic.Int32
 	// mutation is nil unless the request has a mutation ID.
 	mutation *Mutation
 }
 
-// readPayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
-func (call *serverCall) readPayload(reader *frameReader) ([]byte, error) {
+// allocatePayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
+func (call *serverCall) allocatePayload() []byte {
 	if !call.handler.isBorrowing || call.conn.observer != nil {
-		return reader.readPayload(call.header)
+		return make([]byte, call.header.payloadSize)
 	}
 	call.payloadBuffer = getBuffer(call.header.payloadSize)
-	payload := call.payloadBuffer.data[:call.header.payloadSize]
-	_, err := io.ReadFull(reader.source, payload)
-	return payload, err
+	call.payloadUserCount.Store(1)
+	return call.payloadBuffer.data[:call.header.payloadSize]
 }
 
 func (call *serverCall) dispatch(payload []byte) {
@@ -244,10 +245,34 @@ func (call *serverCall) dispatch(payload []byte) {
 		call.reply(nil, fmt.Errorf("decode %s request: %w", call.handler.name, err))
 		return
 	}
-	if observer := call.conn.observer; observer != nil {
-		observer(call.caller, call.handler.name, request)
+	if call.conn.observer == nil {
+		call.dispatchIfAuthorized(request)
+	} else {
+		call.observeAndDispatch(request)
 	}
-	call.dispatchIfAuthorized(request)
+}
+
+func (call *serverCall) observeAndDispatch(request Message) {
+	call.conn.loop.suspend(func() {
+		defer call.recoverPanic()
+		call.conn.observer(call.caller, call.handler.name, request)
+	}, func() {
+		defer call.recoverPanic()
+		if !call.finished.Load() {
+			call.dispatchIfAuthorized(request)
+		}
+	})
+}
+
+// resumeOnExecutor continues a request that has waited on one of the server's goroutines. Close waits for step.
+func (call *serverCall) resumeOnExecutor(step func()) {
+	goroutines := &call.conn.server.goroutines
+	goroutines.Add(1)
+	postOrPanic(call.conn.loop.executor, func() {
+		defer goroutines.Done()
+		defer call.recoverPanic()
+		step()
+	})
 }
 
 func (call *serverCall) newContext() (context.Context, context.CancelFunc) {
@@ -309,8 +334,6 @@ func (call *serverCall) sendResponse(response Message) error {
 	}
 	call.handler.counters.responseBytes.Add(uint64(size))
 	err := call.conn.enqueue(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
-	if !call.canLeaveFlushToReader() {
-		call.conn.flush()
-	}
+	call.conn.sender.flush(0)
 	return err
 }

@@ -21,8 +21,9 @@ type socket struct {
 	raw       syscall.RawConn
 	buffered  bool
 	transfers transferState
-	// beforeRead may be nil. The reader owns it.
-	beforeRead func()
+	// attachment is nil until attach, which closeMutex orders against Close.
+	attachment *attachment
+	closeMutex sync.Mutex
 
 	mutex   sync.Mutex
 	records *buffer
@@ -33,10 +34,19 @@ type socket struct {
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
-	if s.beforeRead != nil {
-		s.beforeRead()
+	if s.attachment != nil {
+		return s.readAttached(destination)
 	}
 	return s.readBlocking(destination)
+}
+
+func (s *socket) Close() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.attachment != nil {
+		return s.attachment.close()
+	}
+	return s.Conn.Close()
 }
 
 // reserve makes room for the records of plaintextSize bytes.
@@ -85,11 +95,15 @@ func (s *socket) tryFlush() (complete bool, err error) {
 }
 
 // flush writes what tryFlush left.
-func (s *socket) flush() error {
+func (s *socket) flush() (err error) {
 	if s.blocked == nil {
 		return nil
 	}
-	_, err := s.Conn.Write(s.blocked.data[s.blockedOffset:])
+	if remainder := s.blocked.data[s.blockedOffset:]; s.attachment != nil {
+		err = s.writeAttached(remainder)
+	} else {
+		_, err = s.Conn.Write(remainder)
+	}
 	s.blocked.release()
 	s.blocked = nil
 	return err

@@ -26,8 +26,8 @@ type rawTransfer struct {
 }
 
 func (t *transferState) initialize() {
-	t.receive = rawTransfer{number: unix.SYS_RECVFROM, attempt: t.receive.call}
-	t.send = rawTransfer{number: unix.SYS_SENDTO, flags: unix.MSG_NOSIGNAL, attempt: func(descriptor uintptr) bool {
+	t.receive = rawTransfer{number: unix.SYS_RECVFROM, flags: unix.MSG_DONTWAIT, attempt: t.receive.call}
+	t.send = rawTransfer{number: unix.SYS_SENDTO, flags: unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT, attempt: func(descriptor uintptr) bool {
 		delayAcknowledgements(descriptor)
 		t.send.call(descriptor)
 		return true

@@ -10,7 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
-// The handler blocks the connection's reader, so only the server's kernel responds.
+// The handler blocks the connection's executor, so only the server's kernel responds.
 func TestSaturatedServerKeepsItsConnections(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

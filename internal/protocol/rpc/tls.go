@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -161,7 +162,7 @@ func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
 // after its handshake.
 func (c *tlsConn) Read(destination []byte) (int, error) {
 	size, err := c.Conn.Read(destination)
-	if err != nil {
+	if err != nil && err != ErrWouldBlock { //nolint:errorlint // It is never wrapped.
 		err = classifyTLSError(err)
 	}
 	return size, err
@@ -219,7 +220,10 @@ func (c *tlsConn) isAcknowledging(period time.Duration) bool {
 	return isAcknowledging(c.socket.raw, period)
 }
 
-func (c *tlsConn) setBeforeRefill(hook func()) { c.socket.beforeRead = hook }
+// Attach implements AttachableConn. crypto/tls keeps a partial record, and resumes it after ErrWouldBlock.
+func (c *tlsConn) Attach(e *executor.Executor, onReadable func()) error {
+	return c.socket.attach(e, onReadable)
+}
 
 func (c *tlsConn) flush() error { return c.socket.flush() }
 

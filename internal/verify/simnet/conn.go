@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
@@ -18,6 +19,8 @@ type conn struct {
 	input, output *pipe
 	// err is set once this end is closed or reset.
 	err error
+	// arrivalTimer wakes the reader when the next bytes arrive. It may be nil.
+	arrivalTimer *time.Timer
 }
 
 func (n *Net) newConnPairLocked(dialer, acceptor *host) (dialed, accepted *conn) {
@@ -34,24 +37,40 @@ func (c *conn) Read(destination []byte) (int, error) {
 	c.net.mutex.Lock()
 	defer c.net.mutex.Unlock()
 	for c.err == nil {
-		var timer *time.Timer
+		if c.arrivalTimer != nil {
+			c.arrivalTimer.Stop()
+		}
 		if c.net.isOpenLocked(c.input.link) {
 			size, wait := c.input.read(c.net, destination)
 			switch {
 			case size > 0 || len(destination) == 0:
 				return size, nil
 			case wait > 0:
-				timer = time.AfterFunc(wait, func() { c.net.wakeWaiters(c.input.changed) })
+				c.arrivalTimer = time.AfterFunc(wait, c.handleArrival)
 			case c.input.endErr != nil:
 				return 0, c.input.endErr
 			}
 		}
-		c.input.changed.Wait()
-		if timer != nil {
-			timer.Stop()
+		if c.input.isReaderWaiting = c.input.wakeReader != nil; c.input.isReaderWaiting {
+			return 0, rpc.ErrWouldBlock
 		}
+		c.input.changed.Wait()
 	}
 	return 0, c.err
+}
+
+func (c *conn) handleArrival() {
+	c.net.mutex.Lock()
+	defer c.net.mutex.Unlock()
+	c.input.notifyChange()
+}
+
+// Attach implements rpc.AttachableConn.
+func (c *conn) Attach(e *executor.Executor, onReadable func()) error {
+	c.net.mutex.Lock()
+	defer c.net.mutex.Unlock()
+	c.input.wakeReader = func() { e.Post(onReadable) }
+	return nil
 }
 
 // Write blocks while the receiver has windowSize unread bytes.
@@ -86,7 +105,7 @@ func (c *conn) closeLocked(localErr, remoteErr error) {
 		return
 	}
 	c.err, c.output.endErr = localErr, remoteErr
-	c.output.changed.Broadcast()
+	c.output.notifyChange()
 	c.input.discard()
 	delete(c.net.conns, c)
 }

@@ -25,6 +25,9 @@ type pipe struct {
 	link    link
 	random  *rand.Rand
 	changed *sync.Cond
+	// wakeReader is nil unless the reader is attached. isReaderWaiting is set from its rpc.ErrWouldBlock until the next change.
+	wakeReader      func()
+	isReaderWaiting bool
 	// incomplete is the start of a frame or preamble whose end has not been written.
 	incomplete   []byte
 	hasPreamble  bool
@@ -56,12 +59,19 @@ func (n *Net) newPipeLocked(l link) *pipe {
 	return &pipe{link: l, random: rand.New(rand.NewPCG(n.seed, hash.Sum64())), changed: sync.NewCond(&n.mutex)}
 }
 
+func (p *pipe) notifyChange() {
+	if p.changed.Broadcast(); p.isReaderWaiting {
+		p.isReaderWaiting = false
+		p.wakeReader()
+	}
+}
+
 // write splits data into frames and applies faults. It returns false to reset the connection.
 func (p *pipe) write(data []byte, faults Faults) bool {
 	if p.discarded {
 		return true
 	}
-	defer p.changed.Broadcast()
+	defer p.notifyChange()
 	stream := append(p.incomplete, data...) //nolint:gocritic // The rest of stream is assigned back below.
 	if !p.hasPreamble && len(stream) >= rpc.PreambleSize {
 		p.schedule(stream[:rpc.PreambleSize], faults, false)
@@ -175,5 +185,5 @@ func (p *pipe) removeDelays() {
 // discard drops all present and future frames, because the reader has closed.
 func (p *pipe) discard() {
 	p.frames, p.incomplete, p.unreadBytes, p.discarded = nil, nil, 0, true
-	p.changed.Broadcast()
+	p.notifyChange()
 }

@@ -183,7 +183,7 @@ func (n *Net) update(change func()) {
 	change()
 	n.topologyChanged.Broadcast()
 	for c := range n.conns {
-		c.input.changed.Broadcast()
+		c.input.notifyChange()
 	}
 }
 
