@@ -64,6 +64,8 @@ func (g *testGroup) startServer(member consensus.Member, members []consensus.Mem
 		GroupCount: 1, NewStateMachine: func(uint32) consensus.StateMachine { return cluster.StateMachine{} }, Database: kv.Options{MemoryBytes: 1 << 20}, LogSegmentBytes: 64 << 10})
 	require.NoError(g, err)
 	cluster.Register(server, node, cluster.Config{Router: routing.New(node, pool), ShardCount: 1, PlacementGroupCount: 8, Pool: pool, Options: options})
+	proxyPool := rpc.NewPool(network)
+	server.EnableForwarding(proxyPool, func(string) bool { return true })
 	listener, err := network.Listen(member.Address)
 	require.NoError(g, err)
 	served := make(chan error, 1)
@@ -74,6 +76,7 @@ func (g *testGroup) startServer(member consensus.Member, members []consensus.Mem
 		require.NoError(g, <-served)
 		require.NoError(g, node.Close())
 		pool.Close()
+		proxyPool.Close()
 	})
 }
 
