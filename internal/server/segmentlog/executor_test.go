@@ -28,6 +28,7 @@ func TestTurnOfExecutorIsOneWriteWithCallbacksOnIt(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Second)
+		synctest.Wait()
 		require.Equal(t, []int{3, 0}, batchSizes)
 
 		// A segment is sealed only after its callbacks have run.
