@@ -20,20 +20,23 @@ type deletionQueue struct {
 	batches     []deletionBatch
 	changeCount int
 	byteCount   atomic.Int64 // includes the batch that is being applied
-	// counted has the blocks that byteCount includes for the queued batches.
-	counted map[fragment.Key]fragment.Bitmap
+	// resolved has the queued blocks that a reconciliation has found, and that a feed may name again. A feed repeats no
+	// block, so byteCount includes none twice.
+	resolved map[fragment.Key]fragment.Bitmap
 	// pushCount counts the batches ever queued, and appliedCount those that have left the queue.
 	pushCount    atomic.Uint64
 	appliedCount uint64
 	// applyLock is held to apply a batch, and guards appliedCount.
 	applyLock *semaphore.Weighted
+	// resolveLock is held to count and push a batch: exclusively by a reconciliation, and shared by the feeds.
+	resolveLock *semaphore.Weighted
 }
 
 type deletionBatch struct {
-	changes   []fragment.Change
-	counted   []fragment.Bitmap // by change: its blocks that are stored, and that no earlier change deletes
-	byteCount int64
-	dueTime   time.Time
+	changes    []fragment.Change
+	byteCount  int64 // of the blocks that are stored, and that no earlier change deletes
+	isResolved bool
+	dueTime    time.Time
 }
 
 // pop removes the oldest batch if it is due, or if the queue holds more than maxChanges.
@@ -46,10 +49,11 @@ func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool
 	batch, queue.batches[0] = queue.batches[0], deletionBatch{}
 	queue.batches = queue.batches[1:]
 	queue.changeCount -= len(batch.changes)
-	for index, blocks := range batch.counted {
-		key := batch.changes[index].Key
-		if queue.counted[key] = queue.counted[key].AndNot(blocks); queue.counted[key].IsEmpty() {
-			delete(queue.counted, key)
+	if batch.isResolved {
+		for _, change := range batch.changes {
+			if queue.resolved[change.Key] = queue.resolved[change.Key].AndNot(change.Blocks); queue.resolved[change.Key].IsEmpty() {
+				delete(queue.resolved, change.Key)
+			}
 		}
 	}
 	return batch, true
@@ -68,7 +72,7 @@ func (queue *deletionQueue) discardBatches(ctx context.Context) error {
 		queue.appliedCount++
 	}
 	queue.batches, queue.changeCount = nil, 0
-	clear(queue.counted)
+	clear(queue.resolved)
 	return nil
 }
 
@@ -94,50 +98,90 @@ func (queue *deletionQueue) listGroup(group uint32) map[fragment.Key]fragment.Bi
 	return queued
 }
 
-// countUnqueuedBytes returns the size of the blocks of changes that the queue does not hold already.
-func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteCount int64) {
-	if len(changes) == 0 {
-		return 0
-	}
+// subtractQueued returns the blocks of changes that the queue does not hold already.
+func (queue *deletionQueue) subtractQueued(changes []fragment.Change) map[fragment.Key]fragment.Bitmap {
 	unqueued := map[fragment.Key]fragment.Bitmap{}
 	for _, change := range changes {
 		unqueued[change.Key] = unqueued[change.Key].Or(change.Blocks)
 	}
-	queue.visitChanges(func(change *fragment.Change) {
-		if blocks, found := unqueued[change.Key]; found {
-			unqueued[change.Key] = blocks.AndNot(change.Blocks)
-		}
-	})
-	for _, blocks := range unqueued {
+	if len(changes) > 0 {
+		queue.visitChanges(func(change *fragment.Change) {
+			if blocks, found := unqueued[change.Key]; found {
+				unqueued[change.Key] = blocks.AndNot(change.Blocks)
+			}
+		})
+	}
+	return unqueued
+}
+
+// countUnqueuedBytes returns the size of the blocks of changes that the queue does not hold already.
+func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteCount int64) {
+	for _, blocks := range queue.subtractQueued(changes) {
 		byteCount += getBlocksSize(blocks)
 	}
 	return byteCount
 }
 
-// scheduleDeletions queues changes. If that overfills the queue, the caller applies the oldest.
+// scheduleDeletions queues the garbage that a reconciliation has found.
 func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	batch := deletionBatch{changes: changes, dueTime: time.Now().Add(s.config.DeletionDelay)}
-	for _, change := range changes {
-		info, _ := s.store.GetInfo(change.Key) // An error affects only the usage, and must not lose the deletion.
-		batch.counted = append(batch.counted, change.Blocks.And(info.Live))
+	queue := &s.deletions
+	if err := queue.resolveLock.Acquire(s.ctx, exclusiveWeight); err != nil {
+		return err
+	}
+	defer queue.resolveLock.Release(exclusiveWeight)
+	var inspections []fragment.Change
+	for key, blocks := range queue.subtractQueued(changes) {
+		inspections = append(inspections, fragment.Change{Kind: fragment.Inspect, Key: key, Blocks: blocks})
+	}
+	return s.pushDeletions(deletionBatch{changes: changes, isResolved: true, byteCount: s.countStoredBytes(inspections)})
+}
+
+// scheduleFeedDeletions queues the deletions that a feed has named.
+func (s *Server) scheduleFeedDeletions(changes []fragment.Change) error {
+	if len(changes) == 0 {
+		return nil
 	}
 	queue := &s.deletions
-	queue.mutex.Lock()
-	if queue.counted == nil {
-		queue.counted = map[fragment.Key]fragment.Bitmap{}
+	if err := queue.resolveLock.Acquire(s.ctx, 1); err != nil {
+		return err
 	}
+	defer queue.resolveLock.Release(1)
+	inspections := make([]fragment.Change, len(changes))
+	queue.mutex.Lock()
 	for index, change := range changes {
-		blocks := batch.counted[index].AndNot(queue.counted[change.Key])
-		batch.counted[index], queue.counted[change.Key] = blocks, queue.counted[change.Key].Or(blocks)
-		batch.byteCount += getBlocksSize(blocks)
+		inspections[index] = fragment.Change{Kind: fragment.Inspect, Key: change.Key, Blocks: change.Blocks.AndNot(queue.resolved[change.Key])}
+	}
+	queue.mutex.Unlock()
+	return s.pushDeletions(deletionBatch{changes: changes, byteCount: s.countStoredBytes(inspections)})
+}
+
+func (s *Server) countStoredBytes(inspections []fragment.Change) (byteCount int64) {
+	missing, _ := s.store.Apply(inspections) // An error affects only the usage, and must not lose the deletions.
+	for index := range inspections {
+		byteCount += getBlocksSize(inspections[index].Blocks)
+	}
+	for index := range missing {
+		byteCount -= getBlocksSize(missing[index].Blocks)
+	}
+	return byteCount
+}
+
+// pushDeletions queues batch. If that overfills the queue, the caller applies the oldest.
+func (s *Server) pushDeletions(batch deletionBatch) error {
+	queue := &s.deletions
+	queue.mutex.Lock()
+	if batch.dueTime = time.Now().Add(s.config.DeletionDelay); batch.isResolved {
+		for _, change := range batch.changes {
+			queue.resolved[change.Key] = queue.resolved[change.Key].Or(change.Blocks)
+		}
 	}
 	queue.byteCount.Add(batch.byteCount)
 	queue.batches = append(queue.batches, batch)
 	queue.pushCount.Add(1)
-	queue.changeCount += len(changes)
+	queue.changeCount += len(batch.changes)
 	isOverfull := queue.changeCount > s.config.MaxDelayedDeletions
 	queue.mutex.Unlock()
 	if isOverfull {

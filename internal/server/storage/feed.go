@@ -184,7 +184,13 @@ func (s *Server) advanceCursor(ctx context.Context, f *follower, current *assign
 
 // applyChanges confirms the added blocks that are stored, and queues the fetches and deletions.
 func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error {
-	var confirmations, deletions []fragment.Change
+	addedCount := 0
+	for _, change := range changes {
+		if change.Kind == wire.Change_ADDED {
+			addedCount++
+		}
+	}
+	confirmations, deletions := make([]fragment.Change, 0, addedCount), make([]fragment.Change, 0, len(changes)-addedCount)
 	for _, change := range changes {
 		r, err := current.parseRange(change.Range)
 		if err != nil {
@@ -211,5 +217,5 @@ func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error
 			}
 		}
 	}
-	return s.scheduleDeletions(deletions)
+	return s.scheduleFeedDeletions(deletions)
 }

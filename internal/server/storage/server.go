@@ -45,6 +45,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
 	"github.com/blindfs/blindfs/internal/server/storage/drive"
+	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
 
 // Server is a running storage server.
@@ -131,7 +132,7 @@ func Start(config Config) (*Server, error) {
 		assignmentLock: semaphore.NewWeighted(1),
 		heartbeats:     heartbeatState{lock: semaphore.NewWeighted(1)},
 		groups:         groups,
-		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1)},
+		deletions:      deletionQueue{applyLock: semaphore.NewWeighted(1), resolveLock: semaphore.NewWeighted(exclusiveWeight), resolved: map[fragment.Key]fragment.Bitmap{}},
 		deferredBytes:  semaphore.NewWeighted(maxDeferredBytes),
 		readBytes:      semaphore.NewWeighted(maxReadBytes),
 		fetchBytes:     semaphore.NewWeighted(maxFetchBytes),

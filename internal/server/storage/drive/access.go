@@ -128,26 +128,47 @@ func (s *Set) Scrub(ctx context.Context) (err error) {
 	return err
 }
 
-// Apply applies changes to every copy, and returns the blocks of Confirm changes that no drive has. The
+// Apply applies changes to every copy, and returns the blocks of Confirm and Inspect changes that no drive has. The
 // failure of one drive does not keep the changes from the others.
 func (s *Set) Apply(changes []fragment.Change) (missing []fragment.Change, err error) {
 	err = s.excludeMoves(func() (failure error) {
-		for index, change := range changes {
-			for _, store := range s.getHolders(change.Key.Group) {
-				absent, err := store.Apply(changes[index : index+1])
-				if failure = cmp.Or(failure, err); len(absent) == 0 {
-					change.Blocks = fragment.Bitmap{}
+		// Nearly every group has one holder, which gets its changes together.
+		current, batches := *s.layout.Load(), map[*fragment.Store][]fragment.Change{}
+		for step := range slices.Chunk(changes, applyBatchSize) {
+			for index := range step {
+				if stores := current[step[index].Key.Group]; len(stores) == 1 {
+					batches[stores[0]] = append(batches[stores[0]], step[index])
 				} else {
-					change.Blocks = change.Blocks.And(absent[0].Blocks)
+					absent, err := stores.applyChange(step[index])
+					missing, failure = append(missing, absent...), cmp.Or(failure, err)
 				}
 			}
-			if change.Kind == fragment.Confirm && !change.Blocks.IsEmpty() {
-				missing = append(missing, change)
+			for store, batch := range batches {
+				absent, err := store.Apply(batch)
+				missing, failure, batches[store] = append(missing, absent...), cmp.Or(failure, err), batch[:0]
 			}
 		}
 		return failure
 	})
 	return missing, err
+}
+
+const applyBatchSize = 128
+
+func (h holders) applyChange(change fragment.Change) (missing []fragment.Change, failure error) {
+	remaining := change
+	for _, store := range h {
+		absent, err := store.Apply([]fragment.Change{change})
+		if failure = cmp.Or(failure, err); len(absent) == 0 {
+			remaining.Blocks = fragment.Bitmap{}
+		} else {
+			remaining.Blocks = remaining.Blocks.And(absent[0].Blocks)
+		}
+	}
+	if (change.Kind == fragment.Confirm || change.Kind == fragment.Inspect) && !remaining.Blocks.IsEmpty() {
+		missing = append(missing, remaining)
+	}
+	return missing, failure
 }
 
 func (s *Set) excludeMoves(run func() error) error {
