@@ -29,6 +29,9 @@ func newHoldPlaceCommand(app *application) *cobra.Command {
 		if err == nil {
 			_, err = session.CallCluster(command.Context(), c.Client.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: reason})
 		}
+		if err == nil {
+			err = c.SupersedeRenewals(command.Context(), c.volumeName)
+		}
 		return err
 	})
 	command.Flags().StringVar(&reason, "reason", "", "`text` for listings and the audit log; it is not encrypted")

@@ -170,10 +170,17 @@ type memberRow struct {
 	Expiry      time.Time `json:"expires,omitzero"`
 }
 
+func formatDeviceState(device keyring.Device) string {
+	if device.IsDisabled {
+		return "disabled"
+	}
+	return "approved"
+}
+
 func newMemberRows(devices []keyring.Device, applicants []keyring.Applicant) []memberRow {
 	var rows []memberRow
 	for _, d := range devices {
-		rows = append(rows, memberRow{Name: d.MemberName, Device: d.Name, Role: chain.FormatRole(d.Role), State: "approved", Fingerprint: d.Fingerprint().String()})
+		rows = append(rows, memberRow{Name: d.MemberName, Device: d.Name, Role: chain.FormatRole(d.Role), State: formatDeviceState(d), Fingerprint: d.Fingerprint().String()})
 	}
 	for _, a := range applicants {
 		row := memberRow{Name: a.MemberName, Device: a.Name, Role: chain.FormatRole(a.Role), State: "invited", Expiry: a.Expiry.UTC()}

@@ -15,7 +15,7 @@ import (
 )
 
 func newRecoverCommand(app *application) *cobra.Command {
-	var directory, recoveryPath string
+	var directory, recoveryPath, repairedVolume string
 	command := &cobra.Command{
 		Use:   "recover NAME --dir D --recovery-identity FILE --config FILE",
 		Short: "Create an administrator of the cluster and of every volume, with the offline recovery identity",
@@ -52,6 +52,11 @@ interrupted, run it again.`,
 			}
 			app.trackEffects(c.Meta().HasMutated)
 			defer c.Close()
+			if repairedVolume != "" {
+				if err := c.RepairKeyring(command.Context(), repairedVolume); err != nil {
+					return err
+				}
+			}
 			var failures []error
 			recoveredCount := 0
 			err = c.VisitStoredVolumes(command.Context(), func(volume *wire.Volume) error {
@@ -68,6 +73,7 @@ interrupted, run it again.`,
 	}
 	command.Flags().StringVar(&directory, "dir", "", "the `directory` that cluster init wrote, with the certificate authority")
 	command.Flags().StringVar(&recoveryPath, "recovery-identity", "", "the recovery identity `file`")
+	command.Flags().StringVar(&repairedVolume, "repair-keyring", "", "first do what 'volume repair-keyring' does, for this `volume`")
 	requireFlags(command, "dir", "recovery-identity")
 	return command
 }

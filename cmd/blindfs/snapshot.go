@@ -29,7 +29,8 @@ func newSnapshotCommand(app *application) *cobra.Command {
 // snapshotCatalog administers the snapshots of one volume, which needs none of its keys.
 type snapshotCatalog struct {
 	*client.Client
-	volume uint64
+	volume     uint64
+	volumeName string
 }
 
 // addCatalogRun gives command the flag --volume, and a body that needs that volume's catalog.
@@ -40,7 +41,7 @@ func (app *application) addCatalogRun(command *cobra.Command, run func(*cobra.Co
 		if err != nil {
 			return err
 		}
-		return run(command, snapshotCatalog{c.Client, volume.Id}, arguments)
+		return run(command, snapshotCatalog{c.Client, volume.Id, volume.Name}, arguments)
 	})
 	return command
 }

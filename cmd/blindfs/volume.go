@@ -44,7 +44,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 	}
 	list.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return newParentCommand("volume", "Create, list, rekey and delete volumes", create, list, newRekeyCommand(app), newVolumeDeleteCommand(app),
-		newVolumeUndeleteCommand(app), newVolumePurgeCommand(app))
+		newVolumeUndeleteCommand(app), newVolumePurgeCommand(app), newVolumeRepairKeyringCommand(app))
 }
 
 func newVolumeDeleteCommand(app *application) *cobra.Command {

@@ -38,7 +38,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	manager := member.NewManager(connected)
-	connected.SetPrivateEpochStarter(manager.StartPrivateEpoch)
+	connected.SetKeyReplacer(manager.ReplaceRetiredKey)
 	return &Client{Client: connected, Manager: manager, engine: content.NewEngine(connected), locks: lock.NewTable(connected)}, nil
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -27,7 +28,7 @@ var (
 	volumeCount = flag.Int("volumes", 100_000, "number of volumes in BenchmarkMembership")
 )
 
-// BenchmarkMembership logs the time to open a volume and to revoke a member, on real processes.
+// BenchmarkMembership logs the time to open a volume and to revoke or disable a member, on real processes.
 func BenchmarkMembership(b *testing.B) {
 	const volume, sampleCount = config.DefaultVolume, 50
 	ctx, cluster := b.Context(), devclustertest.Start(b, devcluster.Options{})
@@ -108,5 +109,20 @@ func BenchmarkMembership(b *testing.B) {
 	measure("revoke", len(configs), func(index int) {
 		require.NoError(b, administrator.Revoke(ctx, volume, fmt.Sprint("joined-", index), ""))
 		require.ErrorIs(b, connectAndOpen(configs[index], volume), errcode.PermissionDenied)
+	})
+	operatorConfig := administratorConfig
+	operatorConfig.Identity = nil
+	operator, err := client.Dial(ctx, operatorConfig)
+	require.NoError(b, err)
+	defer operator.Close()
+	disable := func(name string) {
+		_, err := operator.Disable(ctx, name, member.DisableOptions{})
+		require.NoError(b, err)
+	}
+	measure("disable a member of one volume", 3, func(index int) { disable(fmt.Sprint("member-", index)) })
+	measure("renew the key of the large volume", 1, func(int) { require.NoError(b, administrator.ReplaceRetiredKey(ctx, volume)) })
+	measure("disable a member of every volume", 1, func(int) {
+		_, err := operator.Disable(ctx, keyring.AdministratorName, member.DisableOptions{Device: "primary"})
+		require.NoError(b, err)
 	})
 }

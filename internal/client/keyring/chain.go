@@ -46,52 +46,88 @@ func (a administrators) delegate(delegations [][]byte, volume uint64, epoch uint
 	return nil
 }
 
-// verifyChain returns the records and the current administrators of volume, if it is the volume
-// called name and all authority in it descends from root.
-//
-// It checks the signatures of the last record and of those that change the administrators. The hash
-// chain covers the others, so a signature is not needed for each epoch.
-func verifyChain(name string, volume *wire.Volume, root VerifyingKey) ([]*wire.KeyringRecord, administrators, error) {
-	if count := len(volume.GetKeyring()); count == 0 || uint32(count) != volume.KeyEpoch {
-		return nil, nil, errcode.New(errcode.Corrupt, "keyring has %d records for key epoch %d", count, volume.GetKeyEpoch())
+// verifiedChain is all that the records of a keyring say without a key.
+type verifiedChain struct {
+	records []*wire.KeyringRecord
+	// baseEpoch is that of the last record that an administrator has signed. Only renewals follow it.
+	baseEpoch uint32
+	// administrators are the current ones, and excludedAdministrators those that a renewal since the base has removed.
+	administrators, excludedAdministrators administrators
+	// exclusionEpochs maps a device key to the first renewal since the base that excludes it.
+	exclusionEpochs map[string]uint32
+}
+
+// addRecord applies the removals of a record whose delegations are applied.
+func (c *verifiedChain) addRecord(record *wire.KeyringRecord, root VerifyingKey) {
+	c.records = append(c.records, record)
+	if !record.IsRenewal {
+		c.baseEpoch, c.excludedAdministrators, c.exclusionEpochs = record.Epoch, administrators{}, map[string]uint32{}
+		for _, key := range record.RemovedAdministrators {
+			if !bytes.Equal(key, root[:]) {
+				delete(c.administrators, string(key))
+			}
+		}
+		return
 	}
-	var records []*wire.KeyringRecord
+	for _, key := range record.ExcludedDevices {
+		if c.exclusionEpochs[string(key)] == 0 && !bytes.Equal(key, root[:]) {
+			c.exclusionEpochs[string(key)], c.excludedAdministrators[string(key)] = record.Epoch, c.administrators[string(key)]
+			delete(c.administrators, string(key))
+		}
+	}
+}
+
+// verifyChain returns the chain of volume, if it is the volume called name and all authority in it descends from root.
+// The caller checks that the signers of the renewals after the base derive from the epoch keys.
+//
+// It checks the signatures of the base, of the later records, and of those that change the administrators. The hash
+// chain covers the others, so a signature is not needed for each epoch.
+func verifyChain(name string, volume *wire.Volume, root VerifyingKey) (*verifiedChain, error) {
+	if count := len(volume.GetKeyring()); count == 0 || uint32(count) != volume.KeyEpoch {
+		return nil, errcode.New(errcode.Corrupt, "keyring has %d records for key epoch %d", count, volume.GetKeyEpoch())
+	}
 	var previousHash []byte
 	signers := administrators{string(root[:]): true}
+	c := &verifiedChain{administrators: signers}
 	for index, signed := range volume.Keyring {
 		epoch := uint32(index) + 1
 		record, err := chain.DecodeRecord(signed)
 		if err == nil && epoch == 1 && len(record.Delegations) > 0 {
 			if creator, _ := chain.DecodeApproval(record.Delegations[0]); creator != nil && !bytes.Equal(creator.Signer, root[:]) {
-				return nil, nil, &otherRootError{actual: VerifyingKey(creator.Signer), expected: root}
+				return nil, &otherRootError{actual: VerifyingKey(creator.Signer), expected: root}
 			}
 		}
 		if err == nil {
 			err = signers.delegate(record.Delegations, volume.Id, epoch-1)
 		}
 		if err != nil {
-			return nil, nil, fmt.Errorf("keyring record %d: %w", epoch, err)
+			return nil, fmt.Errorf("keyring record %d: %w", epoch, err)
 		}
-		needsSignature := epoch == volume.KeyEpoch || len(record.Delegations)+len(record.RemovedAdministrators) > 0
+		needsSignature := len(record.Delegations)+len(record.RemovedAdministrators) > 0
 		switch {
-		case !signers[string(record.Signer)] || needsSignature && !chain.IsSignedBy(chain.KindRecord, signed, record.Signer):
-			return nil, nil, errcode.New(errcode.Corrupt, "keyring record %d is not signed by an administrator under the configured root key %v", epoch, root)
+		case record.IsRenewal && epoch == 1, !record.IsRenewal && !signers[string(record.Signer)], needsSignature && !chain.IsSignedBy(chain.KindRecord, signed, record.Signer):
+			return nil, newSignatureError(epoch, root)
 		case record.VolumeName != name || volume.Name != name || record.VolumeId != volume.Id || record.BlockSize != volume.BlockSize:
-			return nil, nil, errcode.New(errcode.Corrupt, "server returned name %q, ID %x and block size %d, but keyring record %d has %q, %x and %d",
+			return nil, errcode.New(errcode.Corrupt, "server returned name %q, ID %x and block size %d, but keyring record %d has %q, %x and %d",
 				volume.Name, volume.Id, volume.BlockSize, epoch, record.VolumeName, record.VolumeId, record.BlockSize)
 		case record.BlockSize != format.BlockSize:
-			return nil, nil, errcode.New(errcode.UnsupportedVersion, "block size is %d, expected %d", record.BlockSize, format.BlockSize)
-		case record.Epoch != epoch || !bytes.Equal(record.PreviousHash, previousHash):
-			return nil, nil, errcode.New(errcode.Corrupt, "keyring record %d, of epoch %d, does not continue the hash chain", epoch, record.Epoch)
+			return nil, errcode.New(errcode.UnsupportedVersion, "block size is %d, expected %d", record.BlockSize, format.BlockSize)
+		case record.Epoch != epoch || record.SealedKeyEpoch >= epoch || record.IsRenewal && record.SealedKeyEpoch != 0 || !bytes.Equal(record.PreviousHash, previousHash):
+			return nil, errcode.New(errcode.Corrupt, "keyring record %d, of epoch %d, does not continue the hash chain", epoch, record.Epoch)
 		}
-		for _, key := range record.RemovedAdministrators {
-			if !bytes.Equal(key, root[:]) {
-				delete(signers, string(key))
-			}
-		}
-		records, previousHash = append(records, record), chain.Hash(signed)
+		c.addRecord(record, root)
+		previousHash = chain.Hash(signed)
 	}
-	return records, signers, signers.delegate(volume.Delegations, volume.Id, volume.KeyEpoch)
+	for _, record := range c.records[c.baseEpoch-1:] {
+		if !chain.IsSignedBy(chain.KindRecord, volume.Keyring[record.Epoch-1], record.Signer) {
+			return nil, newSignatureError(record.Epoch, root)
+		}
+	}
+	return c, signers.delegate(volume.Delegations, volume.Id, volume.KeyEpoch)
+}
+
+func newSignatureError(epoch uint32, root VerifyingKey) error {
+	return errcode.New(errcode.Corrupt, "keyring record %d is not signed by an administrator under the configured root key %v", epoch, root)
 }
 
 // otherRootError refuses a keyring that descends from another root key. Its code is Corrupt, because a client cannot tell

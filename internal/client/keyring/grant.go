@@ -45,6 +45,12 @@ func unwrapKey(grant []byte, epoch uint32, identity *Identity) (key seal.Key, er
 	return key, nil
 }
 
+// IsGrantOf reports whether identity can decrypt grant to the key of record.
+func IsGrantOf(record *wire.KeyringRecord, grant []byte, identity *Identity) bool {
+	key, err := unwrapKey(grant, record.Epoch, identity)
+	return err == nil && bytes.Equal(computeCommitment(key), record.KeyCommitment)
+}
+
 // deriveRecordKeys returns the keys that seal the previous epoch key in record: those of the root
 // directory, in a volume whose only epoch key is key.
 func deriveRecordKeys(record *wire.KeyringRecord, key seal.Key) *seal.FileKeys {

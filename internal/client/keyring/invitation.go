@@ -51,7 +51,7 @@ func (k *Keyring) Invite(memberName string, role wire.Role, expiry time.Time) (*
 		HeadHash:          chain.Hash(k.volume.Keyring[k.Epoch()-1]),
 		ExpiryUnixSeconds: expiry.Unix(),
 
-		CreationUnixNanoseconds: k.first.CreationUnixNanoseconds,
+		CreationUnixNanoseconds: k.records[0].CreationUnixNanoseconds,
 	}, err
 }
 

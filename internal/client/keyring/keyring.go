@@ -14,6 +14,7 @@
 //   - Anyone can encrypt to an age recipient, so a decrypted key is used only if it matches its commitment.
 //   - A key is wrapped only to a recipient whose approval is in the newest record's member hash, or was
 //     signed by an administrator since. A server can neither add a recipient nor restore a revoked one.
+//   - A renewal, which any holder of the previous key can sign, adds no authority and no recipient.
 //   - The root key and the recovery recipient come from local configuration or an invitation alone.
 //   - A client records the newest record that it has seen, and refuses a chain that lacks it.
 //   - A client records the latest volume that it has seen under each name, and refuses an earlier one.
@@ -21,8 +22,10 @@ package keyring
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -120,12 +123,13 @@ func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
 
 // Keyring is the verified keyring of a volume in one epoch, with its keys. It is immutable.
 type Keyring struct {
-	volume         *wire.Volume
-	identity       *Identity
-	root           VerifyingKey
-	first, newest  *wire.KeyringRecord
-	administrators administrators
-	epochKeys      []seal.Key
+	*verifiedChain
+	volume    *wire.Volume
+	identity  *Identity
+	root      VerifyingKey
+	epochKeys []seal.Key
+	// intactEpoch is 0 unless the keyring is from OpenForRepair. The keys of later epochs are unknown.
+	intactEpoch uint32
 }
 
 // Open verifies that volume, as a server returned it, is the volume called name, and decrypts its keys.
@@ -137,40 +141,68 @@ func Open(name string, volume *wire.Volume, identity *Identity, trust Trust) (*K
 	return k, nil
 }
 
-func (k *Keyring) open(name string, trust Trust) error {
+func (k *Keyring) open(name string, trust Trust) (err error) {
 	if err := checkCredentials(k.identity, trust); err != nil {
 		return err
 	}
-	records, signers, err := verifyChain(name, k.volume, trust.Root)
-	if err != nil {
+	if k.verifiedChain, err = verifyChain(name, k.volume, trust.Root); err != nil {
 		return err
 	}
-	k.first = records[0]
-	if err := trust.bindName(name, binding{k.volume.Id, k.first.CreationUnixNanoseconds}); err != nil {
+	// Only the keys authenticate the renewals, so their head is stored afterwards.
+	keyErr := k.openGrant()
+	if keyErr != nil && k.IsRenewed() {
+		return keyErr
+	}
+	return cmp.Or(k.storeHead(trust), keyErr)
+}
+
+// storeHead fails if the keyring precedes one that this client has seen.
+func (k *Keyring) storeHead(trust Trust) error {
+	if err := trust.bindName(k.volume.Name, binding{k.volume.Id, k.records[0].CreationUnixNanoseconds}); err != nil || trust.HeadDirectory == "" {
 		return err
 	}
-	if trust.HeadDirectory != "" {
-		if err := advanceHead(trust.HeadDirectory, k.volume); err != nil {
-			return err
-		}
+	return advanceHead(trust.HeadDirectory, k.volume)
+}
+
+func (k *Keyring) openGrant() error {
+	switch {
+	case k.exclusionEpochs[string(k.identity.getDeviceKey())] != 0:
+		return errcode.New(errcode.PermissionDenied, "device %v is disabled", k.identity.Fingerprint())
+	case string(k.volume.Grant) == chain.WithheldGrant:
+		return errcode.New(errcode.PermissionDenied, "the key of epoch %d was started after force-rejoin, and only that administrator's device and the recovery identity have it; "+
+			"run 'blindfs backup confirm' on that device", k.Epoch())
 	}
-	k.newest, k.administrators, k.epochKeys = records[len(records)-1], signers, make([]seal.Key, len(records))
-	for index, record := range slices.Backward(records) {
-		if record == k.newest && string(k.volume.Grant) == chain.WithheldGrant {
-			return errcode.New(errcode.PermissionDenied, "the key of epoch %d was started after force-rejoin, and only that administrator's device and the recovery identity have it; "+
-				"run 'blindfs backup confirm' on that device", record.Epoch)
+	key, err := unwrapKey(k.volume.Grant, k.Epoch(), k.identity)
+	if err == nil {
+		err = k.openEpochKeys(k.Epoch(), key)
+	}
+	if errors.Is(err, errcode.Corrupt) && k.IsRenewed() {
+		return fmt.Errorf("%w; a renewal may be false, see 'blindfs volume repair-keyring --help'", err)
+	}
+	return err
+}
+
+// openEpochKeys derives the earlier keys from that of epoch. A void epoch gets a random key, which authenticates nothing.
+func (k *Keyring) openEpochKeys(epoch uint32, key seal.Key) (err error) {
+	k.epochKeys = make([]seal.Key, len(k.records))
+	for _, record := range slices.Backward(k.records) {
+		if record.Epoch > epoch {
+			k.epochKeys[record.Epoch-1] = seal.NewKey()
+			continue
 		}
-		if record == k.newest {
-			k.epochKeys[index], err = unwrapKey(k.volume.Grant, record.Epoch, k.identity)
-		} else {
-			k.epochKeys[index], err = openPreviousKey(records[index+1], k.epochKeys[index+1])
-		}
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(computeCommitment(k.epochKeys[index]), record.KeyCommitment) {
+		if !bytes.Equal(computeCommitment(key), record.KeyCommitment) {
 			return errcode.New(errcode.Corrupt, "key of epoch %d does not match its commitment", record.Epoch)
 		}
+		if k.epochKeys[epoch-1] = key; epoch == 1 {
+			break
+		}
+		if key, err = openPreviousKey(record, key); err != nil {
+			return err
+		}
+		if epoch > k.baseEpoch && !bytes.Equal(record.Signer, getPublicKey(deriveRenewalKey(key))) {
+			return errcode.New(errcode.Corrupt, "keyring record %d is not signed with the key of the previous epoch", record.Epoch)
+		}
+		epoch = cmp.Or(record.SealedKeyEpoch, epoch-1)
 	}
 	return nil
 }
@@ -183,6 +215,9 @@ func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
 
 // IsKeyRetired reports whether the servers refuse ciphertext until another epoch starts. It is not authenticated.
 func (k *Keyring) IsKeyRetired() bool { return k.volume.IsKeyRetired }
+
+// IsKeyRenewable reports whether the key is retired, and any writer may replace it. It is not authenticated.
+func (k *Keyring) IsKeyRenewable() bool { return k.volume.IsKeyRenewable }
 
 // NeedsPrivateEpochs reports whether a recovery may have lost revocations, so that a new key goes only to the identity
 // that chooses it and to the recovery identity. It is not authenticated.

@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,8 @@ type Device struct {
 	MemberName, Name string
 	Role             wire.Role
 	Key              VerifyingKey
+	// IsDisabled is set if a server says so, or a renewal has excluded the device. It must get no key.
+	IsDisabled bool
 
 	recipientHash []byte
 	// recipient is empty if it was not requested.
@@ -30,6 +33,13 @@ func NewDevice(memberName string, role wire.Role, identity *Identity) Device {
 		MemberName: memberName, Name: firstDeviceName, Role: role, Key: identity.VerifyingKey(),
 		recipient: identity.recipient.String(), recipientHash: identity.recipient.hash[:],
 	}
+}
+
+// DescribeFoundDevice returns a device that a server has found under memberName. It verifies nothing.
+func DescribeFoundDevice(memberName string, found *wire.FindMemberDevicesResponse_Device) Device {
+	device := Device{MemberName: memberName, Name: found.Name, IsDisabled: found.IsDisabled, recipientHash: found.RecipientHash}
+	copy(device.Key[:], found.Key)
+	return device
 }
 
 // Fingerprint returns the fingerprint of the device's public keys.
@@ -88,33 +98,56 @@ func (k *Keyring) newMember(device Device) (*wire.Member, error) {
 	return member, err
 }
 
-// VerifyMembers authenticates a server's complete list of the devices in this epoch. Those approved
-// before it must match the newest record's member hash, and each of the others needs a signature. The
-// list must have been read before the keyring, which then knows all its signers.
+// VerifyMembers authenticates a server's complete list of the devices in this epoch. Each that was approved since the
+// base needs a signature, and the list must match the member hash of the base and of each later record. It must have
+// been read before the keyring, which then knows all its signers.
 func (k *Keyring) VerifyMembers(members []*wire.Member) ([]Device, error) {
-	devices := make([]Device, len(members))
-	var recorded []Device
+	devices, err := k.verifyMembers(members)
+	if err != nil {
+		return nil, fmt.Errorf("members of volume %q: %w", k.volume.Name, err)
+	}
+	return devices, nil
+}
+
+func (k *Keyring) verifyMembers(members []*wire.Member) ([]Device, error) {
+	devices, epochs, hashes := make([]Device, len(members)), make([]uint32, len(members)), make([][]byte, len(members))
 	for index, member := range members {
 		approval, err := chain.DecodeApproval(member.Approval)
-		if err == nil && approval.Epoch >= k.Epoch() {
-			_, err = k.administrators.verify(chain.KindApproval, member.Approval, k.volume.Id)
+		if err == nil && approval.Epoch >= k.baseEpoch {
+			_, err = k.getSigners(approval).verify(chain.KindApproval, member.Approval, k.volume.Id)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("members of volume %q: %w", k.volume.Name, err)
+			return nil, err
 		}
+		key := VerifyingKey(approval.DeviceKey)
 		devices[index] = Device{
-			MemberName: approval.MemberName, Name: approval.DeviceName, Role: approval.Role, Key: VerifyingKey(approval.DeviceKey),
+			MemberName: approval.MemberName, Name: approval.DeviceName, Role: approval.Role, Key: key,
+			IsDisabled:    member.IsDisabled && key != k.root || k.exclusionEpochs[string(key[:])] != 0,
 			recipientHash: approval.RecipientHash, recipient: member.Recipient, approval: member.Approval,
 		}
 		if index > 0 && compareDevices(devices[index-1], devices[index]) >= 0 {
-			return nil, errcode.New(errcode.Corrupt, "members of volume %q: device %v is out of order or repeated", k.volume.Name, devices[index].Fingerprint())
+			return nil, errcode.New(errcode.Corrupt, "device %v is out of order or repeated", devices[index].Fingerprint())
 		}
-		if approval.Epoch < k.Epoch() {
-			recorded = append(recorded, devices[index])
-		}
+		epochs[index], hashes[index] = approval.Epoch, chain.Hash(member.Approval)
 	}
-	if !bytes.Equal(hashDevices(recorded), k.newest.MemberHash) {
-		return nil, errcode.New(errcode.Corrupt, "members of volume %q: the server's list differs from the one that keyring record %d signs", k.volume.Name, k.Epoch())
+	for _, record := range k.records[k.baseEpoch-1:] {
+		memberHash := sha256.New()
+		for index, hash := range hashes {
+			if epochs[index] < record.Epoch {
+				memberHash.Write(hash)
+			}
+		}
+		if !bytes.Equal(memberHash.Sum(nil), record.MemberHash) {
+			return nil, errcode.New(errcode.Corrupt, "the server's list differs from the one that keyring record %d signs", record.Epoch)
+		}
 	}
 	return devices, nil
+}
+
+// getSigners returns a set that has the signer of approval if that was an administrator in its epoch.
+func (c *verifiedChain) getSigners(approval *wire.Approval) administrators {
+	if approval.Epoch < c.exclusionEpochs[string(approval.Signer)] {
+		return c.excludedAdministrators
+	}
+	return c.administrators
 }

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -30,16 +31,17 @@ func (r Rotation) Wrap(device Device) ([]byte, error) {
 	return wrapKey(r.key, recipient)
 }
 
-// BuildGrant is rotation.Wrap, but withholds the key of a private epoch from the other devices.
+// BuildGrant is rotation.Wrap, but withholds the key from a disabled device, and that of a private epoch from the other devices.
 func (k *Keyring) BuildGrant(rotation Rotation, device Device) ([]byte, error) {
-	if k.NeedsPrivateEpochs() && device.Key != k.root && device.Key != k.identity.VerifyingKey() {
+	if device.IsDisabled || k.NeedsPrivateEpochs() && device.Key != k.root && device.Key != k.identity.VerifyingKey() {
 		return []byte(chain.WithheldGrant), nil
 	}
 	return rotation.Wrap(device)
 }
 
 // Rotate returns the request that starts the next epoch, and the devices that need a grant in it.
-// devices is a result of VerifyMembers. getRole returns each one's new role, or NONE to revoke it.
+// devices is a result of VerifyMembers. getRole returns each one's new role, or NONE to revoke it. It also revokes
+// the disabled devices.
 func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Device) wire.Role) (*wire.StartEpochRequest, []Device, error) {
 	if err := k.CheckAdministrator(); err != nil {
 		return nil, nil, err
@@ -48,7 +50,11 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 	delegations, removed := slices.Clone(k.volume.Delegations), maps.Clone(k.administrators)
 	var remaining []Device
 	for _, device := range devices {
-		switch role := getRole(device); {
+		role := getRole(device)
+		if device.IsDisabled {
+			role = wire.Role_NONE
+		}
+		switch {
 		case role == device.Role:
 		case device.Key == k.root:
 			return nil, nil, errcode.New(errcode.InvalidArgument, "the recovery identity stays an administrator of every volume")
@@ -72,9 +78,8 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 		}
 	}
 
-	record := k.newRecord(rotation.key, remaining)
-	record.PreviousHash, record.Delegations = chain.Hash(k.volume.Keyring[k.Epoch()-1]), delegations
-	record.SealedPreviousKey = sealPreviousKey(record, rotation.key, k.epochKeys[k.Epoch()-1])
+	record := k.newNextRecord(rotation, remaining)
+	record.Delegations = delegations
 	// This also removes an administrator that a server has hidden from the list.
 	for _, key := range slices.Sorted(maps.Keys(removed)) {
 		record.RemovedAdministrators = append(record.RemovedAdministrators, []byte(key))
@@ -82,4 +87,12 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 	var err error
 	request.Record, err = chain.Sign(chain.KindRecord, record, k.identity.signingKey)
 	return request, remaining, err
+}
+
+// newNextRecord is newRecord with the fields that link it to this epoch.
+func (k *Keyring) newNextRecord(rotation Rotation, devices []Device) *wire.KeyringRecord {
+	record := k.newRecord(rotation.key, devices)
+	record.PreviousHash, record.SealedKeyEpoch = chain.Hash(k.volume.Keyring[k.Epoch()-1]), k.intactEpoch
+	record.SealedPreviousKey = sealPreviousKey(record, rotation.key, k.epochKeys[cmp.Or(k.intactEpoch, k.Epoch())-1])
+	return record
 }

@@ -36,14 +36,21 @@ func (m *Manager) openKeyring(ctx context.Context, volume string) (*keyring.Keyr
 	return m.client.OpenStoredKeyring(ctx, volume, true)
 }
 
-// changeKeyring calls change with the current keyring of a volume, and again after each conflict.
-func (m *Manager) changeKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
+// changeKeyring is retryWithKeyring for a change that needs an administrator.
+func (m *Manager) changeKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) error {
+	return m.retryWithKeyring(ctx, volume, func(current *keyring.Keyring) error {
+		if err := current.CheckAdministrator(); err != nil {
+			return err
+		}
+		return change(current)
+	})
+}
+
+// retryWithKeyring calls change with the current keyring of a volume, and again after each conflict.
+func (m *Manager) retryWithKeyring(ctx context.Context, volume string, change func(*keyring.Keyring) error) (err error) {
 	for range maxMemberAttempts {
 		var current *keyring.Keyring
 		if current, err = m.openKeyring(ctx, volume); err != nil {
-			return err
-		}
-		if err = current.CheckAdministrator(); err != nil {
 			return err
 		}
 		if err = change(current); !errors.Is(err, errcode.Conflict) {
@@ -174,16 +181,24 @@ func (m *Manager) listInvitations(ctx context.Context, current *keyring.Keyring,
 	}
 }
 
-// listDevices returns the devices in the epoch of known, and a keyring that is at least as recent.
-func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring.Keyring, includeRecipients bool) (*keyring.Keyring, []keyring.Device, error) {
-	var members []*wire.Member
-	request := &wire.ListMembersRequest{Volume: known.VolumeID(), KeyEpoch: known.Epoch(), IncludeRecipients: includeRecipients}
+// fetchMembers returns the servers' list of the members in the epoch of known. A writer gets it only for a renewal.
+func (m *Manager) fetchMembers(ctx context.Context, known *keyring.Keyring, includeRecipients bool) (members []*wire.Member, err error) {
+	request := &wire.ListMembersRequest{Volume: known.VolumeID(), KeyEpoch: known.Epoch(), IncludeRecipients: includeRecipients, IsRenewal: known.CheckAdministrator() != nil}
 	for more := true; more; more = len(request.PageToken) > 0 {
 		page, err := session.CallCluster(ctx, m.client, wire.ListMembers, request)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		members, request.PageToken = append(members, page.Members...), page.NextPageToken
+	}
+	return members, nil
+}
+
+// listDevices returns the devices in the epoch of known, and a keyring that is at least as recent.
+func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring.Keyring, includeRecipients bool) (*keyring.Keyring, []keyring.Device, error) {
+	members, err := m.fetchMembers(ctx, known, includeRecipients)
+	if err != nil {
+		return nil, nil, err
 	}
 	current, err := m.openKeyring(ctx, volume)
 	if err != nil {
@@ -247,16 +262,6 @@ func (m *Manager) RotateKey(ctx context.Context, volume string) error {
 	return m.startEpoch(ctx, volume, acceptDevices, keepRole)
 }
 
-// StartPrivateEpoch replaces a key that a recovery has retired, unless a concurrent call has.
-func (m *Manager) StartPrivateEpoch(ctx context.Context, volume string) error {
-	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
-		if !known.IsKeyRetired() {
-			return nil
-		}
-		return m.startNextEpoch(ctx, volume, known, acceptDevices, keepRole)
-	})
-}
-
 func acceptDevices([]keyring.Device) error { return nil }
 
 func keepRole(d keyring.Device) wire.Role { return d.Role }
@@ -281,10 +286,15 @@ func (m *Manager) startNextEpoch(ctx context.Context, volume string, known *keyr
 	if err != nil {
 		return err
 	}
-	if err := m.stageGrants(ctx, current, rotation, remaining); err != nil {
+	return m.commitEpoch(ctx, volume, current, rotation, remaining, request)
+}
+
+// commitEpoch stages the grants of devices, and sends request.
+func (m *Manager) commitEpoch(ctx context.Context, volume string, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device, request *wire.StartEpochRequest) error {
+	if err := m.stageGrants(ctx, current, rotation, devices, len(request.RenewerProof) > 0); err != nil {
 		return err
 	}
-	if _, err = session.CallCluster(ctx, m.client, wire.StartEpoch, request); err != nil {
+	if _, err := session.CallCluster(ctx, m.client, wire.StartEpoch, request); err != nil {
 		return err
 	}
 	// This stores the new head, so that this client never accepts a keyring without the change.
@@ -301,9 +311,9 @@ func (m *Manager) startNextEpoch(ctx context.Context, volume string, known *keyr
 	return nil
 }
 
-func (m *Manager) stageGrants(ctx context.Context, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device) error {
+func (m *Manager) stageGrants(ctx context.Context, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device, isRenewal bool) error {
 	return sendInBatches(ctx, devices, func(ctx context.Context, batch []keyring.Device) error {
-		request := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment()}
+		request := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment(), IsRenewal: isRenewal}
 		for _, device := range batch {
 			grant, err := current.BuildGrant(rotation, device)
 			if err != nil {

@@ -72,8 +72,8 @@ type Client struct {
 	holdSequence atomic.Uint64
 	// recoverSession is nil until SetSessionRecovery.
 	recoverSession func(context.Context, uint64)
-	// startPrivateEpoch is nil until SetPrivateEpochStarter.
-	startPrivateEpoch func(ctx context.Context, volumeName string) error
+	// replaceKey is nil until SetKeyReplacer.
+	replaceKey func(ctx context.Context, volumeName string) error
 
 	// lifetime ends when the client is closed. The mutex orders its end with tasks.Go.
 	mutex       sync.Mutex
@@ -234,9 +234,20 @@ func (c *Client) HasMetaFeatureLevel(ctx context.Context, level uint32) (bool, e
 
 // RequireMetaFeatureLevel fails with UnsupportedVersion unless every metadata server supports level.
 func (c *Client) RequireMetaFeatureLevel(ctx context.Context, level uint32, operation string) error {
-	hasLevel, err := c.HasMetaFeatureLevel(ctx, level)
-	if err == nil && !hasLevel {
+	if c.HasCachedMetaFeatureLevel(level) {
+		return nil
+	}
+	err := c.refreshCluster(ctx)
+	if err == nil && !c.HasCachedMetaFeatureLevel(level) {
 		return errcode.New(errcode.UnsupportedVersion, "%s needs feature level %d; upgrade every metadata server", operation, level)
 	}
+	return err
+}
+
+// refreshCluster updates the cached feature level, which can be too low.
+func (c *Client) refreshCluster(ctx context.Context) error {
+	ctx, cancel := c.WithTimeout(ctx)
+	defer cancel()
+	_, err := c.meta.RefreshCluster(ctx)
 	return err
 }

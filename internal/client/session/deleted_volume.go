@@ -58,9 +58,7 @@ func (c *Client) PurgeVolume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	refreshContext, cancel := c.WithTimeout(ctx)
-	defer cancel()
-	if _, err := c.meta.RefreshCluster(refreshContext); err != nil { // The cached feature level can be too low.
+	if err := c.refreshCluster(ctx); err != nil {
 		return err
 	}
 	request := &wire.EndDeletionRequest{Volume: volume.Id, PurgeTime: volume.PurgeTime, Purge: true}

@@ -48,7 +48,7 @@ func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, er
 }
 
 func (c *Client) fetchVolume(ctx context.Context, name string, includeDeleted bool) (*wire.Volume, error) {
-	request := &wire.GetVolumeRequest{Name: name, IncludeDeleted: includeDeleted}
+	request := &wire.GetVolumeRequest{Name: name, IncludeDeleted: includeDeleted, SupportsRenewals: c.HasCachedMetaFeatureLevel(format.FeatureLevel3)}
 	if c.config.Identity != nil {
 		key := c.config.Identity.VerifyingKey()
 		request.DeviceKey = key[:]
@@ -56,6 +56,10 @@ func (c *Client) fetchVolume(ctx context.Context, name string, includeDeleted bo
 	var records [][]byte
 	for {
 		volume, err := CallCluster(ctx, c, wire.GetVolume, request)
+		if errors.Is(err, errcode.InvalidArgument) && !request.SupportsRenewals && c.refreshCluster(ctx) == nil && c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+			request.SupportsRenewals = true
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -27,6 +27,8 @@ type Volume struct {
 	// isReadOnly is that of the keyring loaded last.
 	isReadOnly        atomic.Bool
 	isRecoveryEnabled atomic.Bool
+	// replacementLock lets one call at a time replace a retired key.
+	replacementLock chan struct{}
 }
 
 // OpenVolume returns a volume with its verified keys.
@@ -47,6 +49,7 @@ func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Vol
 
 func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Volume {
 	v := &Volume{Client: c, ID: id, Shard: format.GetVolumeShard(id, c.shardCount), name: name, files: NewCache[format.FileID, *File](MaxCachedFiles)}
+	v.replacementLock = make(chan struct{}, 1)
 	v.keys.Store(keys)
 	return v
 }
@@ -75,11 +78,14 @@ func (v *Volume) IsRecoveryEnabled() bool { return v.isRecoveryEnabled.Load() }
 // Keys returns the keys of the newest keyring that v has loaded.
 func (v *Volume) Keys() *seal.Keys { return v.keys.Load() }
 
-// RefreshKeys loads the keys of the volume's current epoch, and returns that epoch.
+// RefreshKeys loads the keys of the volume's current epoch, and returns that epoch. It first renews an exposed key.
 func (v *Volume) RefreshKeys(ctx context.Context) (epoch uint32, err error) {
 	current, err := v.Client.OpenKeyring(ctx, v.name)
 	if err != nil {
 		return 0, err
+	}
+	if current.IsKeyRenewable() {
+		return current.Epoch() + 1, v.loadOrStartEpoch(ctx, current.Epoch()+1)
 	}
 	return current.Epoch(), v.LoadKeys(ctx, current.Epoch())
 }
@@ -103,8 +109,10 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 		return err
 	case format.VolumeID(opened.VolumeID()) != v.ID:
 		return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
-	case opened.Epoch() < epoch && opened.IsKeyRetired() && opened.NeedsPrivateEpochs() && opened.CheckAdministrator() == nil:
-		return errPrivateEpochNeeded
+	case opened.Epoch() < epoch && opened.IsKeyRenewable() && opened.IsReadOnly():
+		return errcode.New(errcode.PermissionDenied, "a device that holds the key of volume %q has lost its access, so a reader can take no lock until a writer changes the volume", v.name)
+	case opened.Epoch() < epoch && (opened.IsKeyRenewable() || opened.IsKeyRetired() && opened.NeedsPrivateEpochs() && opened.CheckAdministrator() == nil):
+		return errKeyReplacementNeeded
 	case opened.Epoch() < epoch && opened.IsKeyRetired():
 		return errcode.New(errcode.PermissionDenied, "volume %q was restored or recovered, so a revoked device may hold its key; it accepts no change "+
 			"until 'blindfs backup confirm' and then an administrator's 'blindfs volume rekey --rotate'", v.name)

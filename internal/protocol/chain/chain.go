@@ -27,7 +27,7 @@ const (
 	KindOffer    Kind = "blindfs/offer"
 )
 
-// WithheldGrant is the grant of a device that stays a member in a private epoch, but does not get its key.
+// WithheldGrant is the grant of a device that stays a member in a private epoch or a renewal, but does not get its key.
 const WithheldGrant = "withheld"
 
 const (

@@ -33,6 +33,7 @@ const (
 	AuditEntry_REMOVE_DEVICE        AuditEntry_Action = 6
 	AuditEntry_REVOKE_ADMINISTRATOR AuditEntry_Action = 7
 	AuditEntry_CONFIRM_MEMBERS      AuditEntry_Action = 8
+	AuditEntry_DISABLE_DEVICE       AuditEntry_Action = 9
 	// Schedules create and delete snapshots without an entry.
 	AuditEntry_CREATE_SNAPSHOT    AuditEntry_Action = 20
 	AuditEntry_DELETE_SNAPSHOT    AuditEntry_Action = 21
@@ -62,6 +63,7 @@ var (
 		6:  "REMOVE_DEVICE",
 		7:  "REVOKE_ADMINISTRATOR",
 		8:  "CONFIRM_MEMBERS",
+		9:  "DISABLE_DEVICE",
 		20: "CREATE_SNAPSHOT",
 		21: "DELETE_SNAPSHOT",
 		22: "SCHEDULE_SNAPSHOTS",
@@ -84,6 +86,7 @@ var (
 		"REMOVE_DEVICE":        6,
 		"REVOKE_ADMINISTRATOR": 7,
 		"CONFIRM_MEMBERS":      8,
+		"DISABLE_DEVICE":       9,
 		"CREATE_SNAPSHOT":      20,
 		"DELETE_SNAPSHOT":      21,
 		"SCHEDULE_SNAPSHOTS":   22,
@@ -391,7 +394,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xb7\a\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xcb\a\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -415,7 +418,7 @@ const file_audit_proto_rawDesc = "" +
 	"\vhold_reason\x18\x15 \x01(\tR\n" +
 	"holdReason\x125\n" +
 	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\x12\x16\n" +
-	"\x06detail\x18( \x01(\tR\x06detail\"\x93\x03\n" +
+	"\x06detail\x18( \x01(\tR\x06detail\"\xa7\x03\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -427,7 +430,8 @@ const file_audit_proto_rawDesc = "" +
 	"\vCHANGE_ROLE\x10\x05\x12\x11\n" +
 	"\rREMOVE_DEVICE\x10\x06\x12\x18\n" +
 	"\x14REVOKE_ADMINISTRATOR\x10\a\x12\x13\n" +
-	"\x0fCONFIRM_MEMBERS\x10\b\x12\x13\n" +
+	"\x0fCONFIRM_MEMBERS\x10\b\x12\x12\n" +
+	"\x0eDISABLE_DEVICE\x10\t\x12\x13\n" +
 	"\x0fCREATE_SNAPSHOT\x10\x14\x12\x13\n" +
 	"\x0fDELETE_SNAPSHOT\x10\x15\x12\x16\n" +
 	"\x12SCHEDULE_SNAPSHOTS\x10\x16\x12\x0e\n" +

@@ -692,8 +692,10 @@ type Volume struct {
 	IsKeyRetired bool `protobuf:"varint,90,opt,name=is_key_retired,json=isKeyRetired,proto3" json:"is_key_retired,omitempty"`
 	// In the reply to GetVolume: a recovery may have lost revocations, and the members are not confirmed yet.
 	NeedsPrivateEpochs bool `protobuf:"varint,91,opt,name=needs_private_epochs,json=needsPrivateEpochs,proto3" json:"needs_private_epochs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In the reply to GetVolume: the newest key is exposed and not otherwise retired, so any writer may replace it.
+	IsKeyRenewable bool `protobuf:"varint,92,opt,name=is_key_renewable,json=isKeyRenewable,proto3" json:"is_key_renewable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -817,6 +819,13 @@ func (x *Volume) GetNeedsPrivateEpochs() bool {
 	return false
 }
 
+func (x *Volume) GetIsKeyRenewable() bool {
+	if x != nil {
+		return x.IsKeyRenewable
+	}
+	return false
+}
+
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
 type GetVolumeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -826,8 +835,12 @@ type GetVolumeRequest struct {
 	AfterEpoch uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// Also finds a volume that is deleted and not yet purged. It needs feature level 2.
 	IncludeDeleted bool `protobuf:"varint,90,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is 0, the reply has an administrator's grant of this epoch, which a renewal has ended. It needs feature level 3.
+	RetainedGrantEpoch uint32 `protobuf:"varint,91,opt,name=retained_grant_epoch,json=retainedGrantEpoch,proto3" json:"retained_grant_epoch,omitempty"`
+	// The client can verify the records of feature level 3.
+	SupportsRenewals bool `protobuf:"varint,92,opt,name=supports_renewals,json=supportsRenewals,proto3" json:"supports_renewals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetVolumeRequest) Reset() {
@@ -884,6 +897,20 @@ func (x *GetVolumeRequest) GetAfterEpoch() uint32 {
 func (x *GetVolumeRequest) GetIncludeDeleted() bool {
 	if x != nil {
 		return x.IncludeDeleted
+	}
+	return false
+}
+
+func (x *GetVolumeRequest) GetRetainedGrantEpoch() uint32 {
+	if x != nil {
+		return x.RetainedGrantEpoch
+	}
+	return 0
+}
+
+func (x *GetVolumeRequest) GetSupportsRenewals() bool {
+	if x != nil {
+		return x.SupportsRenewals
 	}
 	return false
 }
@@ -1280,7 +1307,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
-	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xa5\x03\n" +
+	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xcf\x03\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1297,14 +1324,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\x12$\n" +
 	"\x0eis_key_retired\x18Z \x01(\bR\fisKeyRetired\x120\n" +
-	"\x14needs_private_epochs\x18[ \x01(\bR\x12needsPrivateEpochs\"\x8f\x01\n" +
+	"\x14needs_private_epochs\x18[ \x01(\bR\x12needsPrivateEpochs\x12(\n" +
+	"\x10is_key_renewable\x18\\ \x01(\bR\x0eisKeyRenewable\"\xee\x01\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x02 \x01(\fR\tdeviceKey\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\rR\n" +
 	"afterEpoch\x12'\n" +
-	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"\xe7\x06\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x120\n" +
+	"\x14retained_grant_epoch\x18[ \x01(\rR\x12retainedGrantEpoch\x12+\n" +
+	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\xe7\x06\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +

@@ -100,8 +100,15 @@ type KeyringRecord struct {
 	MemberHash []byte `protobuf:"bytes,12,opt,name=member_hash,json=memberHash,proto3" json:"member_hash,omitempty"`
 	// Orders the volumes that have had one name. Set only in the first record, and not by the first release.
 	CreationUnixNanoseconds int64 `protobuf:"fixed64,13,opt,name=creation_unix_nanoseconds,json=creationUnixNanoseconds,proto3" json:"creation_unix_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The remaining fields need feature level 3.
+	// A renewal only replaces the key. Its signer is derived from the previous epoch key, and it has no removed_administrators.
+	IsRenewal bool `protobuf:"varint,14,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// In a renewal: the members that get no grant from now on, in order of device key. They lose all authority.
+	ExcludedDevices [][]byte `protobuf:"bytes,15,rep,name=excluded_devices,json=excludedDevices,proto3" json:"excluded_devices,omitempty"`
+	// Unless it is 0, sealed_previous_key is that of this epoch. The epochs since are void.
+	SealedKeyEpoch uint32 `protobuf:"varint,16,opt,name=sealed_key_epoch,json=sealedKeyEpoch,proto3" json:"sealed_key_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyringRecord) Reset() {
@@ -221,6 +228,27 @@ func (x *KeyringRecord) GetMemberHash() []byte {
 func (x *KeyringRecord) GetCreationUnixNanoseconds() int64 {
 	if x != nil {
 		return x.CreationUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *KeyringRecord) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *KeyringRecord) GetExcludedDevices() [][]byte {
+	if x != nil {
+		return x.ExcludedDevices
+	}
+	return nil
+}
+
+func (x *KeyringRecord) GetSealedKeyEpoch() uint32 {
+	if x != nil {
+		return x.SealedKeyEpoch
 	}
 	return 0
 }
@@ -354,7 +382,9 @@ type Member struct {
 	Approval  []byte                 `protobuf:"bytes,1,opt,name=approval,proto3" json:"approval,omitempty"`
 	Recipient string                 `protobuf:"bytes,2,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// The epoch key as an age file.
-	Grant         []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	// In the reply to ListMembers, and so in a backup, whose restore disables the device.
+	IsDisabled    bool `protobuf:"varint,4,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +438,13 @@ func (x *Member) GetGrant() []byte {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Member) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
 }
 
 // InvitationSecret is what an administrator hands to a future member. No server sees it.
@@ -559,7 +596,7 @@ var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\xe6\x03\n" +
+	"\rkeyring.proto\x12\ablindfs\"\xda\x04\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -577,7 +614,11 @@ const file_keyring_proto_rawDesc = "" +
 	"\x16removed_administrators\x18\v \x03(\fR\x15removedAdministrators\x12\x1f\n" +
 	"\vmember_hash\x18\f \x01(\fR\n" +
 	"memberHash\x12:\n" +
-	"\x19creation_unix_nanoseconds\x18\r \x01(\x10R\x17creationUnixNanoseconds\"\xca\x02\n" +
+	"\x19creation_unix_nanoseconds\x18\r \x01(\x10R\x17creationUnixNanoseconds\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12)\n" +
+	"\x10excluded_devices\x18\x0f \x03(\fR\x0fexcludedDevices\x12(\n" +
+	"\x10sealed_key_epoch\x18\x10 \x01(\rR\x0esealedKeyEpoch\"\xca\x02\n" +
 	"\bApproval\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x14\n" +
@@ -592,11 +633,13 @@ const file_keyring_proto_rawDesc = "" +
 	"deviceName\x12%\n" +
 	"\x0erecipient_hash\x18\t \x01(\fR\rrecipientHash\x12.\n" +
 	"\x13expiry_unix_seconds\x18\n" +
-	" \x01(\x03R\x11expiryUnixSeconds\"X\n" +
+	" \x01(\x03R\x11expiryUnixSeconds\"y\n" +
 	"\x06Member\x12\x1a\n" +
 	"\bapproval\x18\x01 \x01(\fR\bapproval\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x14\n" +
-	"\x05grant\x18\x03 \x01(\fR\x05grant\"\xcb\x03\n" +
+	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x1f\n" +
+	"\vis_disabled\x18\x04 \x01(\bR\n" +
+	"isDisabled\"\xcb\x03\n" +
 	"\x10InvitationSecret\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x12\x1c\n" +

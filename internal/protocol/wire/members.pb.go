@@ -457,8 +457,10 @@ type ListMembersRequest struct {
 	PageToken         []byte                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	IncludeRecipients bool                   `protobuf:"varint,4,opt,name=include_recipients,json=includeRecipients,proto3" json:"include_recipients,omitempty"`
 	IncludeGrants     bool                   `protobuf:"varint,5,opt,name=include_grants,json=includeGrants,proto3" json:"include_grants,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Admits a writer. It needs feature level 3.
+	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
@@ -526,6 +528,13 @@ func (x *ListMembersRequest) GetIncludeGrants() bool {
 	return false
 }
 
+func (x *ListMembersRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
 type ListMembersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -586,6 +595,8 @@ type StageGrantsRequest struct {
 	KeyEpoch      uint32                      `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
 	KeyCommitment []byte                      `protobuf:"bytes,3,opt,name=key_commitment,json=keyCommitment,proto3" json:"key_commitment,omitempty"`
 	Grants        []*StageGrantsRequest_Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Admits a writer. It needs feature level 3.
+	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +659,13 @@ func (x *StageGrantsRequest) GetGrants() []*StageGrantsRequest_Grant {
 	return nil
 }
 
+func (x *StageGrantsRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
 // StartEpochRequest appends a keyring record and changes the members atomically. It fails with
 // Conflict unless the record's member_hash is that of the resulting members, and each of them has a
 // staged grant. The reply means that every server enforces the change.
@@ -659,7 +677,9 @@ type StartEpochRequest struct {
 	// Signed approvals that replace those of the same devices.
 	Approvals [][]byte `protobuf:"bytes,4,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	// Only the signer and the recovery identity can decrypt their grants. It needs Volume.needs_private_epochs.
-	IsPrivate     bool `protobuf:"varint,90,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	IsPrivate bool `protobuf:"varint,90,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
+	// For a renewal: the writer's device key, followed by its signature of the record. It needs feature level 3.
+	RenewerProof  []byte `protobuf:"bytes,91,opt,name=renewer_proof,json=renewerProof,proto3" json:"renewer_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +747,13 @@ func (x *StartEpochRequest) GetIsPrivate() bool {
 		return x.IsPrivate
 	}
 	return false
+}
+
+func (x *StartEpochRequest) GetRenewerProof() []byte {
+	if x != nil {
+		return x.RenewerProof
+	}
+	return nil
 }
 
 type DeleteVolumeRequest struct {
@@ -1110,7 +1137,11 @@ type AccessChange struct {
 	// administrators that are revoked.
 	Principals []string `protobuf:"bytes,5,rep,name=principals,proto3" json:"principals,omitempty"`
 	// Some Raft group may have lost commits, so any earlier fact can be false. Only the version is set too.
-	Recovery      bool `protobuf:"varint,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery bool `protobuf:"varint,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// From feature level 3 on, instead of key_epoch: the volume accepts no more ciphertext of this epoch, but it is still the newest.
+	ExposedKeyEpoch uint32 `protobuf:"varint,71,opt,name=exposed_key_epoch,json=exposedKeyEpoch,proto3" json:"exposed_key_epoch,omitempty"`
+	// From feature level 3 on, without a volume: the certificate names whose role may have changed in any volume.
+	Devices       []string `protobuf:"bytes,72,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1216,20 @@ func (x *AccessChange) GetRecovery() bool {
 		return x.Recovery
 	}
 	return false
+}
+
+func (x *AccessChange) GetExposedKeyEpoch() uint32 {
+	if x != nil {
+		return x.ExposedKeyEpoch
+	}
+	return 0
+}
+
+func (x *AccessChange) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
 }
 
 // ReadAccessRequest reads, linearizably, the end of the access log and the facts that decide one
@@ -1387,6 +1432,10 @@ type MemberCommand struct {
 	AlwaysDeferPurge bool `protobuf:"varint,9,opt,name=always_defer_purge,json=alwaysDeferPurge,proto3" json:"always_defer_purge,omitempty"`
 	// From feature level 2 on: the sessions of the devices that this volume and key epoch removed have ended.
 	FinishRemoval *AccessChange `protobuf:"bytes,90,opt,name=finish_removal,json=finishRemoval,proto3" json:"finish_removal,omitempty"`
+	// The remaining commands need feature level 3.
+	DisableDevices *DisableDevicesRequest `protobuf:"bytes,91,opt,name=disable_devices,json=disableDevices,proto3" json:"disable_devices,omitempty"`
+	// One bounded step of the pending exposures.
+	ExposeKeys    bool `protobuf:"varint,92,opt,name=expose_keys,json=exposeKeys,proto3" json:"expose_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1538,20 @@ func (x *MemberCommand) GetFinishRemoval() *AccessChange {
 		return x.FinishRemoval
 	}
 	return nil
+}
+
+func (x *MemberCommand) GetDisableDevices() *DisableDevicesRequest {
+	if x != nil {
+		return x.DisableDevices
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetExposeKeys() bool {
+	if x != nil {
+		return x.ExposeKeys
+	}
+	return false
 }
 
 // FollowAccessCommand is a shard's command. It applies entries of the access log.
@@ -1766,7 +1829,7 @@ var File_members_proto protoreflect.FileDescriptor
 
 const file_members_proto_rawDesc = "" +
 	"\n" +
-	"\rmembers.proto\x12\ablindfs\x1a\rkeyring.proto\"{\n" +
+	"\rmembers.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\fpeople.proto\"{\n" +
 	"\n" +
 	"Invitation\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
@@ -1798,33 +1861,38 @@ const file_members_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"V\n" +
 	"\x11AddMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
-	"\amembers\x18\x02 \x03(\v2\x0f.blindfs.MemberR\amembers\"\xbe\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x0f.blindfs.MemberR\amembers\"\xdd\x01\n" +
 	"\x12ListMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x12-\n" +
 	"\x12include_recipients\x18\x04 \x01(\bR\x11includeRecipients\x12%\n" +
-	"\x0einclude_grants\x18\x05 \x01(\bR\rincludeGrants\"h\n" +
+	"\x0einclude_grants\x18\x05 \x01(\bR\rincludeGrants\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\"h\n" +
 	"\x13ListMembersResponse\x12)\n" +
 	"\amembers\x18\x01 \x03(\v2\x0f.blindfs.MemberR\amembers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe9\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x88\x02\n" +
 	"\x12StageGrantsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12%\n" +
 	"\x0ekey_commitment\x18\x03 \x01(\fR\rkeyCommitment\x129\n" +
-	"\x06grants\x18\x04 \x03(\v2!.blindfs.StageGrantsRequest.GrantR\x06grants\x1a<\n" +
+	"\x06grants\x18\x04 \x03(\v2!.blindfs.StageGrantsRequest.GrantR\x06grants\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\x1a<\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xa9\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xce\x01\n" +
 	"\x11StartEpochRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12'\n" +
 	"\x0fremoved_devices\x18\x03 \x03(\fR\x0eremovedDevices\x12\x1c\n" +
 	"\tapprovals\x18\x04 \x03(\fR\tapprovals\x12\x1d\n" +
 	"\n" +
-	"is_private\x18Z \x01(\bR\tisPrivate\"-\n" +
+	"is_private\x18Z \x01(\bR\tisPrivate\x12#\n" +
+	"\rrenewer_proof\x18[ \x01(\fR\frenewerProof\"-\n" +
 	"\x13DeleteVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\"0\n" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +
@@ -1847,7 +1915,7 @@ const file_members_proto_rawDesc = "" +
 	"\x12SessionRecordQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1a\n" +
-	"\bsessions\x18\x03 \x03(\x04R\bsessions\"\xb3\x01\n" +
+	"\bsessions\x18\x03 \x03(\x04R\bsessions\"\xf9\x01\n" +
 	"\fAccessChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1b\n" +
@@ -1856,7 +1924,9 @@ const file_members_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x05 \x03(\tR\n" +
 	"principals\x12\x1a\n" +
-	"\brecovery\x18F \x01(\bR\brecovery\"\x88\x01\n" +
+	"\brecovery\x18F \x01(\bR\brecovery\x12*\n" +
+	"\x11exposed_key_epoch\x18G \x01(\rR\x0fexposedKeyEpoch\x12\x18\n" +
+	"\adevices\x18H \x03(\tR\adevices\"\x88\x01\n" +
 	"\x11ReadAccessRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
@@ -1875,7 +1945,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\xaa\x05\n" +
+	"\x0e_session_owner\"\x94\x06\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -1888,7 +1958,10 @@ const file_members_proto_rawDesc = "" +
 	"\rdelete_volume\x18\a \x01(\v2\x1c.blindfs.DeleteVolumeRequestR\fdeleteVolume\x12V\n" +
 	"\x14revoke_administrator\x18\b \x01(\v2#.blindfs.RevokeAdministratorRequestR\x13revokeAdministrator\x12,\n" +
 	"\x12always_defer_purge\x18\t \x01(\bR\x10alwaysDeferPurge\x12<\n" +
-	"\x0efinish_removal\x18Z \x01(\v2\x15.blindfs.AccessChangeR\rfinishRemoval\"F\n" +
+	"\x0efinish_removal\x18Z \x01(\v2\x15.blindfs.AccessChangeR\rfinishRemoval\x12G\n" +
+	"\x0fdisable_devices\x18[ \x01(\v2\x1e.blindfs.DisableDevicesRequestR\x0edisableDevices\x12\x1f\n" +
+	"\vexpose_keys\x18\\ \x01(\bR\n" +
+	"exposeKeys\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +
@@ -1946,6 +2019,7 @@ var file_members_proto_goTypes = []any{
 	nil,                                 // 27: blindfs.ReadAccessResponse.NearbySessionOwnersEntry
 	(*Member)(nil),                      // 28: blindfs.Member
 	(Role)(0),                           // 29: blindfs.Role
+	(*DisableDevicesRequest)(nil),       // 30: blindfs.DisableDevicesRequest
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
@@ -1967,12 +2041,13 @@ var file_members_proto_depIdxs = []int32{
 	11, // 16: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
 	12, // 17: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
 	18, // 18: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
-	18, // 19: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 19: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
+	18, // 20: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }
@@ -1981,6 +2056,7 @@ func file_members_proto_init() {
 		return
 	}
 	file_keyring_proto_init()
+	file_people_proto_init()
 	file_members_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

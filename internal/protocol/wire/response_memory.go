@@ -136,3 +136,6 @@ func (*RevokeAdministratorRequest) EstimateResponseMemory() int64 { return pageM
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*FindDevicesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*FindMemberDevicesRequest) EstimateResponseMemory() int64 { return pageMemory }

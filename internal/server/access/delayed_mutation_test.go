@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -209,6 +210,12 @@ func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
 		}
 		require.Nil(t, hold)
 		callClusterGroup(c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "second"})
+		resendRequests()
+
+		cluster.AddMember(administrator, "volume", "leaver", wire.Role_WRITER)
+		_, disableErr := administrator.Disable(ctx, "leaver", member.DisableOptions{})
+		require.NoError(t, disableErr)
+		cluster.AddMember(administrator, "volume", "leaver", wire.Role_WRITER)
 		resendRequests()
 
 		deleteVolume("volume", id, false)

@@ -259,7 +259,7 @@ func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessRespons
 	role := max(facts.Role, facts.RoleInDeletedVolume)
 	switch {
 	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
-		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked")
+		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked or disabled")
 	case caller.IsMember && r.Scope == ScopeVolume && (r.Volume == 0 || role < max(r.Role, wire.Role_READER)):
 		return NewRoleError(fmt.Sprintf("%016x", r.Volume), role, r.Role)
 	case facts.VolumeDeleted && !r.AllowsDeletedVolume:
@@ -368,6 +368,16 @@ func (g *Gate) applyChange(change *wire.AccessChange) {
 		g.roles.Delete(membership{principal, change.Volume})
 		g.roles.Delete(membership{principal, 0})
 		isAffected[rpc.Peer{Role: rpc.RoleClient, Name: principal, IsMember: change.Volume != 0}] = true
+	}
+	for _, principal := range change.Devices {
+		isAffected[rpc.Peer{Role: rpc.RoleClient, Name: principal, IsMember: true}] = true
+	}
+	if len(change.Devices) > 0 {
+		for key := range g.roles.Range {
+			if isAffected[rpc.Peer{Role: rpc.RoleClient, Name: key.(membership).principal, IsMember: true}] {
+				g.roles.Delete(key)
+			}
+		}
 	}
 	// Before the first lease no request has been admitted, and the entries can be years old.
 	if len(isAffected) > 0 && g.leaseEnd.Load() != 0 {

@@ -106,6 +106,14 @@ func newRevocationRule[Request, Response any, Pointer interface {
 	})
 }
 
+// getEpochRequirement returns the requirement of a step that starts a key epoch.
+func getEpochRequirement(volume uint64, isRenewal bool) Requirement {
+	if isRenewal {
+		return RequireRole(wire.Role_WRITER, volume)
+	}
+	return Requirement{Scope: ScopeVolume, Role: wire.Role_ADMIN, Volume: volume, AllowsDeletedVolume: true}
+}
+
 // listRules is the policy. A method without a rule is denied to every client.
 func listRules() []rule {
 	const reader, writer, admin = wire.Role_READER, wire.Role_WRITER, wire.Role_ADMIN
@@ -140,6 +148,8 @@ func listRules() []rule {
 		}),
 		newScopeRule(wire.CreateVolume, ScopeCluster),
 		newScopeRule(wire.RevokeAdministrator, ScopeCluster),
+		newScopeRule(wire.FindMemberDevices, ScopeCluster),
+		newScopeRule(wire.DisableDevices, ScopeCluster),
 		newScopeRule(wire.ReadChanges, ScopeCluster),
 		newScopeRule(wire.ListGroup, ScopeCluster),
 		newScopeRule(wire.ResolveFragments, ScopeCluster),
@@ -225,9 +235,11 @@ func listRules() []rule {
 		newRevocationRule(wire.ListInvitations),
 		newRevocationRule(wire.CancelInvitations),
 		newRevocationRule(wire.AddMembers),
-		newRevocationRule(wire.ListMembers),
-		newRevocationRule(wire.StageGrants),
-		newRevocationRule(wire.StartEpoch),
+		newRule(wire.ListMembers, func(r *wire.ListMembersRequest) Requirement { return getEpochRequirement(r.Volume, r.IsRenewal) }),
+		newRule(wire.StageGrants, func(r *wire.StageGrantsRequest) Requirement { return getEpochRequirement(r.Volume, r.IsRenewal) }),
+		newRule(wire.StartEpoch, func(r *wire.StartEpochRequest) Requirement {
+			return getEpochRequirement(r.Volume, len(r.RenewerProof) > 0)
+		}),
 		newRule(wire.CreateSnapshot, func(r *wire.CreateSnapshotRequest) Requirement {
 			if r.Session != 0 {
 				return Requirement{Scope: ScopeCluster}.WithSession(r.Session)

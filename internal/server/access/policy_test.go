@@ -115,6 +115,8 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.CreateVolume, clusterAdministrator, &wire.Volume{}),
 		newProbe(wire.SetQuota, clusterAdministrator, &wire.Quota{Volume: volume}),
 		newProbe(wire.RevokeAdministrator, clusterAdministrator, &wire.RevokeAdministratorRequest{}),
+		newProbe(wire.FindMemberDevices, clusterAdministrator, &wire.FindMemberDevicesRequest{}),
+		newProbe(wire.DisableDevices, clusterAdministrator, &wire.DisableDevicesRequest{}),
 		newProbe(wire.ReadAudit, clusterAdministrator, &wire.ReadAuditRequest{}),
 		newProbe(wire.ExportDirectory, clusterAdministrator, &wire.ExportDirectoryRequest{}),
 		newProbe(wire.RestoreEntries, clusterAdministrator, &wire.RestoreEntriesRequest{}),

@@ -41,15 +41,23 @@ func (g *Gate) HasAccessChanged(caller rpc.Peer, volume uint64, sealed []byte) b
 		}
 		key.principal = "" // An administrator's certificate does not identify its device.
 	}
+	epoch := Requirement{}.WithSealed(sealed).KeyEpoch
 	var changeEpoch uint32
-	return loadFact(&g.roleChangeEpochs, key, &changeEpoch) && (Requirement{}).WithSealed(sealed).KeyEpoch < changeEpoch
+	return loadFact(&g.roleChangeEpochs, key, &changeEpoch) && epoch < changeEpoch ||
+		loadFact(&g.roleChangeEpochs, membership{everyPrincipal, volume}, &changeEpoch) && epoch < changeEpoch
 }
+
+// everyPrincipal is the principal of an exposure, whose entry of the access log does not name the devices.
+const everyPrincipal = "*"
 
 func (g *Gate) recordRoleChange(change *wire.AccessChange) {
 	if change.Recovery {
 		g.roleChangeEpochs.Clear() // A volume can have returned to an earlier epoch.
 	}
 	// Before the first lease no request has been admitted.
+	if change.ExposedKeyEpoch != 0 && g.leaseEnd.Load() != 0 {
+		g.roleChangeEpochs.Store(membership{everyPrincipal, change.Volume}, change.ExposedKeyEpoch+1)
+	}
 	if change.KeyEpoch == 0 || len(change.Principals) == 0 || g.leaseEnd.Load() == 0 {
 		return
 	}

@@ -11,8 +11,12 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
-// maxStepChanges is the number of entries of the access log that one step reads.
-const maxStepChanges = 64
+const (
+	// maxStepChanges is the number of entries of the access log that one step reads.
+	maxStepChanges = 1024
+	// maxStepVolumes is the number of frozen volumes that one step reads.
+	maxStepVolumes = 64
+)
 
 // isAccessApplied reports whether every shard has committed the fences of the access log through version.
 func (s *Server) isAccessApplied(ctx context.Context, version uint64) bool {
@@ -37,7 +41,7 @@ func (l *shardLeader) followAccess(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	for _, change := range changes {
-		change.Principals = nil
+		change.Principals, change.Devices = nil, nil
 	}
 	return true, l.proposeFences(ctx, changes)
 }

@@ -68,9 +68,12 @@ func (s *Server) handleRenewReadLeases(ctx context.Context, _ rpc.Peer, request 
 // proposeFences proposes changes of the access log while no lease in their volumes is usable. So a revoked
 // member, or a client of a deleted volume, gets no answer from its cache once the change has returned.
 func (l *shardLeader) proposeFences(ctx context.Context, changes []*wire.AccessChange) error {
-	volumes := make([]format.VolumeID, len(changes))
-	for index, change := range changes {
-		volumes[index] = format.VolumeID(change.Volume)
+	var volumes []format.VolumeID
+	for _, change := range changes {
+		// An exposure can have 100,000 entries, and each step would wait for leases. The gates refuse their renewal.
+		if change.ExposedKeyEpoch == 0 {
+			volumes = append(volumes, format.VolumeID(change.Volume))
+		}
 	}
 	if _, err := l.server.gate.HandleRefresh(ctx, rpc.Peer{}, nil); err != nil {
 		return err

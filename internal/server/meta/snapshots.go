@@ -59,7 +59,7 @@ func (s *Server) handleListChangedKeys(ctx context.Context, _ rpc.Peer, request 
 
 // thawVolumes ends the freezes whose coordinator has failed or is slow. Their snapshots are never published.
 func (l *shardLeader) thawVolumes(ctx context.Context) (bool, error) {
-	volumes, err := readLocal(l.group, func(reader kv.Reader) map[uint64]uint64 { return snapshot.ListFrozen(reader, maxStepChanges) })
+	volumes, err := readLocal(l.group, func(reader kv.Reader) map[uint64]uint64 { return snapshot.ListFrozen(reader, maxStepVolumes) })
 	if err != nil {
 		return false, err
 	}

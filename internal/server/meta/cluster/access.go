@@ -73,7 +73,7 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 			answer.RoleInDeletedVolume = getEffectiveRole(reader, deviceKey, volume.Name)
 		}
 	}
-	if len(deviceKey) > 0 && query.Volume == 0 {
+	if len(deviceKey) > 0 && query.Volume == 0 && !isDisabled(reader, deviceKey) {
 		scanPrefix(reader, encodeRoleKey(deviceKey, ""), nil, func(_, _ []byte) bool {
 			answer.Enrolled = true
 			return false

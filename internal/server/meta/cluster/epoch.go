@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -19,6 +20,9 @@ func applyStageGrants(tx *auditWriter, request *wire.StageGrantsRequest) error {
 	}
 	if len(request.KeyCommitment) != sha256.Size || bytes.Equal(request.KeyCommitment, volume.KeyCommitment) {
 		return errcode.New(errcode.InvalidArgument, "key_commitment has %d bytes, expected the %d of a new key", len(request.KeyCommitment), sha256.Size)
+	}
+	if err := checkRenewable(tx, volume); request.IsRenewal && err != nil {
+		return err
 	}
 	for _, staged := range request.Grants {
 		setCopy(tx, encodeGrantKey(volume.Id, request.KeyCommitment, staged.DeviceKey), staged.Grant)
@@ -34,6 +38,11 @@ func (s *service) handleStageGrants(ctx context.Context, peer rpc.Peer, request 
 		if len(staged.DeviceKey) != ed25519.PublicKeySize || len(staged.Grant) == 0 || len(staged.Grant) > maxKeyTextSize {
 			return nil, errcode.New(errcode.InvalidArgument, "grant has %d bytes and a device key of %d, expected 1 to %d and %d",
 				len(staged.Grant), len(staged.DeviceKey), maxKeyTextSize, ed25519.PublicKeySize)
+		}
+	}
+	if request.IsRenewal {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+			return nil, err
 		}
 	}
 	return &wire.Empty{}, s.proposeMemberCommand(ctx, rpc.NoMutation, peer, &wire.MemberCommand{StageGrants: request})
@@ -86,7 +95,13 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	if err != nil {
 		return err
 	}
-	if err := checkSigner(tx, volume, record.Signer); err != nil {
+	isRenewal := len(request.RenewerProof) > 0
+	if isRenewal {
+		err = checkRenewal(tx, volume, request, record)
+	} else {
+		err = checkSigner(tx, volume, record.Signer)
+	}
+	if err != nil {
 		return err
 	}
 	if !bytes.Equal(record.PreviousHash, chain.Hash(tx.Get(encodeRecordKey(volume.Id, volume.KeyEpoch)))) {
@@ -105,6 +120,9 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	for _, stored := range listApprovals(tx, volume.Id) {
 		if signed, isAffected := change.approvals[string(stored.deviceKey)]; isAffected {
 			stored.signed, affectedKeys = signed, append(affectedKeys, stored.deviceKey)
+		}
+		if stored.signed != nil && !isRenewal && isDisabledIn(tx, stored.deviceKey, volume.Name) {
+			return errcode.New(errcode.Conflict, "device %x of volume %q is disabled, so the next key epoch must remove it; upgrade this client", stored.deviceKey, volume.Name)
 		}
 		if stored.signed != nil {
 			remaining = append(remaining, stored.signed)
@@ -125,6 +143,7 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 		return errcode.New(errcode.Conflict, "the members of volume %q have changed; %d of %d devices have no grant", volume.Name, missingCount, len(remaining))
 	}
 
+	retainGrants(tx, volume, record, isRenewal)
 	for _, key := range obsoleteKeys {
 		tx.Delete(key)
 	}
@@ -162,6 +181,9 @@ func (s *service) handleStartEpoch(ctx context.Context, origin *rpc.Mutation, pe
 	}
 	if !chain.IsSignedBy(chain.KindRecord, request.Record, change.record.Signer) {
 		return nil, errcode.New(errcode.InvalidArgument, "the signature on keyring record %d is invalid", change.record.Epoch)
+	}
+	if change.record.IsRenewal || len(request.RenewerProof) > 0 {
+		return &wire.Empty{}, s.proposeRenewal(ctx, origin, peer, request)
 	}
 	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{StartEpoch: request}); err != nil {
 		return nil, err

@@ -82,6 +82,8 @@ func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvi
 		return errcode.New(errcode.PermissionDenied, "the invitation was already used by another device")
 	case invitation.Closed:
 		return errcode.New(errcode.PermissionDenied, "the invitation was already used, or was cancelled")
+	case isDisabled(tx, request.Device.GetKey()):
+		return checkNotDisabled(tx, request.Device.Key)
 	case invitation.Device == nil:
 		invitation.Device = request.Device
 		tx.Set(key, wire.MustMarshal(invitation))

@@ -39,10 +39,16 @@ func encodeGrantKey(volume uint64, commitment, deviceKey []byte) []byte {
 func encodeRecipientKey(hash []byte) []byte { return append([]byte{prefixRecipient}, hash...) }
 
 func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
-	if value := reader.Get(encodeRoleKey(deviceKey, volumeName)); value != nil {
+	if value := reader.Get(encodeRoleKey(deviceKey, volumeName)); value != nil && !isDisabledIn(reader, deviceKey, volumeName) {
 		return wire.Role(value[0])
 	}
 	return wire.Role_NONE
+}
+
+// findApproval returns nil unless the volume has the device. Every approval was parsed before it was stored.
+func findApproval(reader kv.Reader, volume uint64, deviceKey []byte) *wire.Approval {
+	approval, _ := chain.DecodeApproval(reader.Get(encodeApprovalKey(volume, deviceKey)))
+	return approval
 }
 
 type storedApproval struct{ deviceKey, signed []byte }
@@ -126,6 +132,14 @@ func storeApproval(tx kv.Writer, volume *wire.Volume, approval *wire.Approval, s
 	tx.Set(encodeRoleKey(approval.DeviceKey, volume.Name), []byte{byte(approval.Role)})
 }
 
+// checkRecipients fails if one of devices must not get a key.
+func checkRecipients(reader kv.Reader, devices []device) (err error) {
+	for _, d := range devices {
+		err = cmp.Or(err, checkNotDisabled(reader, d.DeviceKey))
+	}
+	return err
+}
+
 // applyAddMembers needs no entry in the access log, because it withdraws nothing.
 func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 	volume, err := loadStoredVolume(tx, request.Volume, tx.hasFeatureLevel2())
@@ -136,6 +150,10 @@ func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := checkRecipients(tx, devices); err != nil {
+		exposeKey(tx, volume) // The refused grant stays in the Raft log.
+		return err
+	}
 	var added []device
 	for _, d := range devices {
 		if d.Epoch != volume.KeyEpoch {
@@ -144,7 +162,7 @@ func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 		if err := checkSigner(tx, volume, d.Signer); err != nil {
 			return err
 		}
-		switch existing, _ := chain.DecodeApproval(tx.Get(encodeApprovalKey(volume.Id, d.DeviceKey))); {
+		switch existing := findApproval(tx, volume.Id, d.DeviceKey); {
 		case existing == nil:
 			if added = append(added, d); d.Role == wire.Role_ADMIN {
 				volume.Delegations = append(volume.Delegations, d.member.Approval)
@@ -184,6 +202,10 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 		return applyDeleteVolume(tx, command.DeleteVolume.Volume, command.AlwaysDeferPurge)
 	case command.RevokeAdministrator != nil:
 		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
+	case command.DisableDevices != nil:
+		applyDisableDevices(tx, command.DisableDevices)
+	case command.ExposeKeys:
+		applyExposeKeys(tx)
 	case command.FinishRemoval != nil:
 		tx.Delete(encodePendingRemovalKey(command.FinishRemoval.Volume, command.FinishRemoval.KeyEpoch))
 	default:
@@ -200,6 +222,9 @@ func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, pe
 	devices, err := parseMembers(request.Volume, request.Members)
 	for _, d := range devices {
 		err = cmp.Or(err, verifySignature(chain.KindApproval, request.Volume, d.member.Approval))
+	}
+	if err == nil { // Only a grant that has lost a race is refused after it was logged.
+		err = s.group.ReadLocal(func(reader kv.Reader) error { return checkRecipients(reader, devices) })
 	}
 	if err != nil {
 		return nil, err
@@ -224,13 +249,16 @@ func (s *service) handleListMembers(ctx context.Context, _ rpc.Peer, request *wi
 		if err != nil {
 			return err
 		}
+		if err := checkRenewable(reader, volume); request.IsRenewal && err != nil {
+			return err
+		}
 		size := 0
 		scanPrefix(reader, encodeApprovalKey(request.Volume, nil), request.PageToken, func(deviceKey, signed []byte) bool {
 			if size >= maxPageSize {
 				response.NextPageToken = deviceKey
 				return false
 			}
-			member := &wire.Member{Approval: signed}
+			member := &wire.Member{Approval: signed, IsDisabled: isDisabledIn(reader, deviceKey, volume.Name)}
 			if request.IncludeRecipients {
 				approval, _ := chain.DecodeApproval(signed)
 				member.Recipient = string(reader.Get(encodeRecipientKey(approval.GetRecipientHash())))

@@ -87,16 +87,21 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 	return s.endSessions(ctx, ids)
 }
 
-func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) (ids []uint64) {
+func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) []uint64 {
 	isRemoved := map[string]bool{}
 	for _, principal := range findEpochChange(reader, volume, epoch).GetPrincipals() {
 		if reader.Get(encodeApprovalKey(volume, decodePrincipal(principal))) == nil {
 			isRemoved[principal] = true
 		}
 	}
-	if len(isRemoved) > 0 {
+	return listOwnedSessions(reader, isRemoved)
+}
+
+// listOwnedSessions returns the sessions of a set of certificate names.
+func listOwnedSessions(reader kv.Reader, isOwner map[string]bool) (ids []uint64) {
+	if len(isOwner) > 0 {
 		scanPrefix(reader, []byte{prefixSession}, nil, func(id, owner []byte) bool {
-			if isRemoved[string(owner)] {
+			if isOwner[string(owner)] {
 				ids = append(ids, binary.BigEndian.Uint64(id))
 			}
 			return true

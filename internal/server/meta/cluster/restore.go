@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -40,6 +41,11 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 
 func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
+	if slices.ContainsFunc(request.Stage.GetVolume().GetMembers(), (*wire.Member).GetIsDisabled) {
+		if err := s.requireLevelEverywhere(ctx); err != nil {
+			return nil, err
+		}
+	}
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -80,7 +86,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 		return commandResult{err: errcode.New(errcode.InvalidArgument, "restore request is malformed or has no ID")}
 	}
 	id := request.Id
-	tx = &auditWriter{Writer: tx, time: now, caller: request.Caller}
+	audited := &auditWriter{Writer: tx, time: now, caller: request.Caller}
+	tx = audited
 	name, inProgress := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)), CheckRestoring(tx, id)
 	hasEnded := name != nil && getRestoredBackup(tx, id.Volume) == id.Backup
 	switch {
@@ -99,7 +106,7 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 	case inProgress != nil:
 		result.err = inProgress
 	case request.Stage != nil:
-		result.err = stageKeyring(tx, id.Volume, request.Stage)
+		result.err = stageKeyring(audited, id.Volume, request.Stage)
 	case request.Publish != nil && request.FirstSession != 0 && format.IsRecoveryBetween(request.FirstSession, highestSessionID.get(tx)):
 		result.err = errcode.New(errcode.Conflict, "force-rejoin may have lost parts of this restore; run it again to resume it")
 	case request.Publish != nil:
@@ -132,7 +139,7 @@ func beginRestore(tx kv.Writer, id *wire.RestoreID, name string) error {
 }
 
 // stageKeyring stores records and members without their roles, so that nobody has access yet.
-func stageKeyring(tx kv.Writer, volume uint64, page *wire.KeyringPage) error {
+func stageKeyring(tx *auditWriter, volume uint64, page *wire.KeyringPage) error {
 	devices, err := parseMembers(volume, page.Volume.GetMembers())
 	if err != nil {
 		return err
@@ -147,6 +154,9 @@ func stageKeyring(tx kv.Writer, volume uint64, page *wire.KeyringPage) error {
 		setCopy(tx, encodeApprovalKey(volume, d.DeviceKey), d.member.Approval)
 		setCopy(tx, encodeGrantKey(volume, page.Volume.KeyCommitment, d.DeviceKey), d.member.Grant)
 		tx.Set(encodeRecipientKey(d.RecipientHash), []byte(d.member.Recipient))
+		if d.member.IsDisabled {
+			disableDevices(tx, []*wire.Approval{d.Approval})
+		}
 	}
 	return nil
 }

@@ -49,6 +49,9 @@ func listSessionsAfter(reader kv.Reader, afterID uint64) (ids []uint64) {
 }
 
 func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
+	if err := checkNotDisabled(tx, decodePrincipal(owner)); err != nil {
+		return 0, err
+	}
 	owned, total := getOwnedSessionCount(tx, owner), int64(sessionCount.get(tx))
 	if !fairshare.Allows(owned+1, total+1, MaxSessions) {
 		return 0, errcode.New(errcode.Overloaded, "open session: client %q has %d of the %d live sessions, which is its share of the limit of %d", owner, owned, total, MaxSessions)

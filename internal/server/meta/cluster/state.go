@@ -36,6 +36,11 @@ const (
 	prefixInvitationExpiry = 22 // expiry, the invitation's key in this table -> empty
 	prefixAccessChange     = 23 // version -> wire.AccessChange
 
+	prefixDisabledDevice  = 24 // device key -> empty
+	prefixPendingExposure = 25 // device key -> the name of the last of its volumes whose key is exposed
+	prefixExposedEpoch    = 26 // volume ID -> the newest key epoch that a disabled device holds
+	prefixRetainedGrant   = 27 // volume ID, epoch, device key -> an administrator's grant, if only renewals have followed
+
 	prefixSnapshot        = 40 // volume ID, name -> wire.SnapshotInfo
 	prefixPendingSnapshot = 41 // snapshot ID -> wire.PendingSnapshot
 	prefixSchedule        = 42 // volume ID, interval -> wire.SnapshotSchedule

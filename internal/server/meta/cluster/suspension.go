@@ -88,8 +88,16 @@ func retireEpochs(tx kv.Writer, volume uint64, newest uint32) {
 
 // getLowestKeyEpoch returns the lowest epoch of new ciphertext, which can be one that has not started yet.
 func getLowestKeyEpoch(reader kv.Reader, volume *wire.Volume) uint32 {
-	if retired := reader.Get(encodeIDKey(prefixRetiredEpoch, volume.Id)); retired != nil {
-		return max(volume.KeyEpoch, binary.BigEndian.Uint32(retired)+1)
+	if refused := max(getStoredEpoch(reader, prefixRetiredEpoch, volume.Id), getStoredEpoch(reader, prefixExposedEpoch, volume.Id)); refused != 0 {
+		return max(volume.KeyEpoch, refused+1)
 	}
 	return volume.KeyEpoch
+}
+
+// getStoredEpoch returns 0 if the table with prefix has no epoch for volume.
+func getStoredEpoch(reader kv.Reader, prefix byte, volume uint64) uint32 {
+	if value := reader.Get(encodeIDKey(prefix, volume)); value != nil {
+		return binary.BigEndian.Uint32(value)
+	}
+	return 0
 }

@@ -74,7 +74,11 @@ func findVolume(reader kv.Reader, id uint64) *wire.Volume {
 	if len(name) == 0 {
 		return nil
 	}
-	return wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
+	return findVolumeByName(reader, string(name))
+}
+
+func findVolumeByName(reader kv.Reader, name string) *wire.Volume {
+	return wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(name)))
 }
 
 func loadVolume(reader kv.Reader, id uint64) (*wire.Volume, error) {
@@ -123,6 +127,9 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 		return errcode.New(errcode.TooLarge, "create volume %q: the limit of %d volumes is reached", request.Name, MaxVolumes)
 	}
 	devices, err := parseMembers(request.Id, request.Members)
+	if len(devices) > 0 {
+		err = checkNotDisabled(tx, devices[0].Signer) // The creator's only fellow member is the root.
+	}
 	if err != nil {
 		return err
 	}
@@ -157,7 +164,7 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {
-	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch} {
+	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch, prefixExposedEpoch, prefixRetainedGrant} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}
@@ -217,10 +224,18 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		}
 		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
 		volume.IsKeyRetired = getLowestKeyEpoch(reader, volume) > volume.KeyEpoch
+		if request.RetainedGrantEpoch != 0 {
+			volume.Grant = reader.Get(encodeRetainedGrantKey(volume.Id, request.RetainedGrantEpoch, request.DeviceKey))
+		}
+		volume.IsKeyRenewable = isKeyRenewable(reader, volume)
 		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
 		volume.IsReadOnly = peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_READER
 		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
 			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
+			if len(request.DeviceKey) > 0 && !request.SupportsRenewals && needsFeatureLevel3(record) {
+				// A client repeats a GetVolume that fails with UnsupportedVersion.
+				return errcode.New(errcode.InvalidArgument, "the keyring of volume %q has records of feature level %d; upgrade this client", volume.Name, format.FeatureLevel3)
+			}
 			volume.Keyring, size = append(volume.Keyring, record), size+len(record)
 		}
 		return nil

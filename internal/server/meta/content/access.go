@@ -38,8 +38,8 @@ func (b *Batch) FollowAccess(command *wire.FollowAccessCommand) error {
 		if change.Deleted {
 			epoch = deletedKeyEpoch
 		}
-		if fence := LoadVolumeFence(b.tx, format.VolumeID(change.Volume)); epoch > fence.KeyEpoch {
-			fence.KeyEpoch = epoch
+		if fence := LoadVolumeFence(b.tx, format.VolumeID(change.Volume)); epoch > fence.KeyEpoch || change.ExposedKeyEpoch > fence.ExposedKeyEpoch {
+			fence.KeyEpoch, fence.ExposedKeyEpoch = max(fence.KeyEpoch, epoch), max(fence.ExposedKeyEpoch, change.ExposedKeyEpoch)
 			fence.store(b.tx, format.VolumeID(change.Volume))
 		}
 		FenceCursor.Advance(b.tx, change.Version)

@@ -44,7 +44,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := fence.CheckNotFrozen(); err != nil {
 		return nil, err
 	}
-	if err := e.checkFences(request.Extents, fence.KeyEpoch); err != nil {
+	if err := e.checkFences(request.Extents, fence.GetLowestNewKeyEpoch()); err != nil {
 		return nil, err
 	}
 	if expected := request.ExpectedFreezes; expected != nil && expected.Count != e.record.FreezeCount {

@@ -59,7 +59,17 @@ func IsVolumeDeleted(reader kv.Reader, volume format.VolumeID) bool {
 type VolumeFence struct {
 	// KeyEpoch is the lowest that is accepted.
 	KeyEpoch uint64
+	// ExposedKeyEpoch is refused in changes too, but not in lookups. It is stored in the high half of KeyEpoch.
+	ExposedKeyEpoch uint32
 	snapshot.State
+}
+
+// GetLowestNewKeyEpoch returns the lowest key epoch that a change may have.
+func (fence *VolumeFence) GetLowestNewKeyEpoch() uint64 {
+	if fence.ExposedKeyEpoch == 0 {
+		return fence.KeyEpoch
+	}
+	return max(fence.KeyEpoch, uint64(fence.ExposedKeyEpoch)+1)
 }
 
 // LoadVolumeFence returns the fence of a volume, which is zero at first.
@@ -68,11 +78,15 @@ func LoadVolumeFence(reader kv.Reader, volume format.VolumeID) VolumeFence {
 	if value == nil {
 		return VolumeFence{}
 	}
-	return VolumeFence{decodeInteger(value), snapshot.DecodeState(value[8:])}
+	fence := VolumeFence{KeyEpoch: decodeInteger(value), State: snapshot.DecodeState(value[8:])}
+	if fence.KeyEpoch != deletedKeyEpoch {
+		fence.KeyEpoch, fence.ExposedKeyEpoch = fence.KeyEpoch&math.MaxUint32, uint32(fence.KeyEpoch>>32)
+	}
+	return fence
 }
 
 func (fence *VolumeFence) store(tx kv.Writer, volume format.VolumeID) {
-	tx.Set(makeIntegerKey(prefixVolumeFence, uint64(volume)), fence.AppendTo(binary.BigEndian.AppendUint64(nil, fence.KeyEpoch)))
+	tx.Set(makeIntegerKey(prefixVolumeFence, uint64(volume)), fence.AppendTo(binary.BigEndian.AppendUint64(nil, fence.KeyEpoch|uint64(fence.ExposedKeyEpoch)<<32)))
 }
 
 // GetKeyEpochFence returns the lowest key epoch that a shard accepts for a volume.

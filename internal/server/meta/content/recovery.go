@@ -72,7 +72,7 @@ func (b *Batch) Repair(command *wire.RepairCommand) error {
 	// A later entry of the access log may have started the epoch of the fence again.
 	if volume := format.VolumeID(command.Volume); volume != 0 && FenceCursor.Get(b.tx) <= command.AccessVersion {
 		fence := LoadVolumeFence(b.tx, volume)
-		fence.KeyEpoch = uint64(command.KeyEpoch)
+		fence.KeyEpoch, fence.ExposedKeyEpoch = uint64(command.KeyEpoch), 0
 		fence.store(b.tx, volume)
 	}
 	RepairCursor.Advance(b.tx, command.CompletedVersion)

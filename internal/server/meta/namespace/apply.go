@@ -81,10 +81,10 @@ func applyChange(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCom
 
 	// This refusal is not recorded. The client repeats the operation under the new epoch, and the fence
 	// refuses every delayed copy of this request.
-	if err := (treeReader{tx, format.VolumeID(request.Volume)}).checkKeyEpoch(request.KeyEpoch); !duplicate && err != nil {
+	fence := content.LoadVolumeFence(tx, format.VolumeID(request.Volume))
+	if err := checkLowestKeyEpoch(request.KeyEpoch, fence.GetLowestNewKeyEpoch()); !duplicate && err != nil {
 		return result{err: err}
 	}
-	fence := content.LoadVolumeFence(tx, format.VolumeID(request.Volume))
 	if err := fence.CheckNotFrozen(); !duplicate && err != nil {
 		return result{err: err} // The operation stays pending, as if the request were lost.
 	}

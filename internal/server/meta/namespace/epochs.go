@@ -14,8 +14,12 @@ import (
 
 // checkKeyEpoch fails if the shard has retired epoch.
 func (t treeReader) checkKeyEpoch(epoch uint32) error {
-	if fence := content.GetKeyEpochFence(t.reader, t.volume); uint64(epoch) < fence {
-		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", epoch, fence)
+	return checkLowestKeyEpoch(epoch, content.GetKeyEpochFence(t.reader, t.volume))
+}
+
+func checkLowestKeyEpoch(epoch uint32, lowest uint64) error {
+	if uint64(epoch) < lowest {
+		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", epoch, lowest)
 	}
 	return nil
 }

@@ -1,0 +1,140 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// foundDevice is a device that a server has found under a member name. Nothing in it is verified.
+type foundDevice struct {
+	keyring.Device
+	otherMemberName string
+}
+
+// searchResult is what the servers know under a member name.
+type searchResult struct {
+	// devices has each selected device of any volume once.
+	devices                                []foundDevice
+	hasInvitations, isClusterAdministrator bool
+}
+
+func (m *Manager) findDevices(ctx context.Context, selected selection) (result searchResult, err error) {
+	isListed := map[keyring.VerifyingKey]bool{}
+	for request := (&wire.FindMemberDevicesRequest{MemberName: selected.memberName}); ; {
+		page, err := session.CallCluster(ctx, m.client, wire.FindMemberDevices, request)
+		if err != nil {
+			return searchResult{}, err
+		}
+		for _, found := range page.Devices {
+			if device := keyring.DescribeFoundDevice(selected.memberName, found); selected.matches(device) && !isListed[device.Key] {
+				result.devices, isListed[device.Key] = append(result.devices, foundDevice{device, found.OtherMemberName}), true
+			}
+		}
+		if len(request.PageToken) == 0 {
+			result.hasInvitations, result.isClusterAdministrator = page.HasInvitations, page.IsClusterAdministrator
+		}
+		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+			return result, nil
+		}
+	}
+}
+
+// DisableOptions selects the devices that Disable acts on.
+type DisableOptions struct {
+	// Device is a name or fingerprint. If it is empty, all devices are disabled and all invitations closed.
+	Device string
+}
+
+// Disable ends the access of a member's devices to every volume, for good, and returns them. It needs no key. When it
+// returns, no server accepts data under a key that they hold. It can be repeated. A device that also has another
+// member name must be given by its fingerprint; the call otherwise fails after it has disabled the others. So does a
+// name whose certificate administers the cluster.
+func (m *Manager) Disable(ctx context.Context, memberName string, options DisableOptions) (disabled []keyring.Device, err error) {
+	if err := m.client.RequireMetaFeatureLevel(ctx, format.FeatureLevel3, "disabling a device"); err != nil {
+		return nil, err
+	}
+	if memberName == keyring.RecoveryName {
+		return nil, errcode.New(errcode.InvalidArgument, "the recovery identity cannot be disabled")
+	}
+	selected := selection{memberName, options.Device}
+	// A device can be approved between the search and the request that closes the invitations.
+	for isFirst := true; ; isFirst = false {
+		found, err := m.findDevices(ctx, selected)
+		if err == nil && isFirst {
+			err = m.checkFoundDevices(selected, found.devices, found.hasInvitations)
+		}
+		if err != nil {
+			return disabled, err
+		}
+		devices, remainderErr := removeAmbiguousDevices(selected, found.devices)
+		if found.isClusterAdministrator && options.Device == "" {
+			remainderErr = errors.Join(remainderErr, errcode.New(errcode.Exists, "%q still has a certificate that administers the cluster; run 'blindfs cluster revoke-admin'", memberName))
+		}
+		if !isFirst && !slices.ContainsFunc(devices, isEnabled) {
+			return disabled, remainderErr
+		}
+		if err := m.disableDevices(ctx, memberName, devices, options.Device == ""); err != nil {
+			return disabled, err
+		}
+		if disabled = devices; options.Device != "" {
+			return disabled, remainderErr
+		}
+	}
+}
+
+func isEnabled(device keyring.Device) bool { return !device.IsDisabled }
+
+func (m *Manager) checkFoundDevices(selected selection, found []foundDevice, hasInvitations bool) error {
+	enabledCount := 0
+	for _, device := range found {
+		if identity := m.client.Config().Identity; identity != nil && identity.VerifyingKey() == device.Key && device.otherMemberName == "" {
+			return errcode.New(errcode.InvalidArgument, "a device cannot disable itself; use another device, or an operator's configuration")
+		}
+		if !device.IsDisabled {
+			enabledCount++
+		}
+	}
+	switch {
+	case len(found) == 0 && selected.device != "":
+		return errcode.New(errcode.NotFound, "%q has no approved device %q", selected.memberName, selected.device)
+	case len(found) == 0 && !hasInvitations:
+		return errcode.New(errcode.NotFound, "no device or invitation has the name %q", selected.memberName)
+	case enabledCount > 1 && selected.device != "":
+		return errcode.New(errcode.InvalidArgument, "%q has several devices called %q; give a fingerprint instead", selected.memberName, selected.device)
+	}
+	return nil
+}
+
+// removeAmbiguousDevices returns the devices that certainly are the member's, and an error for each of the others.
+func removeAmbiguousDevices(selected selection, found []foundDevice) (devices []keyring.Device, err error) {
+	fingerprint, _ := keyring.ParseFingerprint(selected.device)
+	for _, device := range found {
+		if device.otherMemberName == "" || device.IsDisabled || device.Fingerprint() == fingerprint {
+			devices = append(devices, device.Device)
+		} else {
+			err = errors.Join(err, errcode.New(errcode.Exists, "device %q is not disabled, because it also has the member name %q; if it belongs to %q, repeat with --device %v",
+				device.Name, device.otherMemberName, selected.memberName, device.Fingerprint()))
+		}
+	}
+	return devices, err
+}
+
+func (m *Manager) disableDevices(ctx context.Context, memberName string, devices []keyring.Device, closesInvitations bool) error {
+	for start := 0; start == 0 || start < len(devices); start += wire.MaxMembersPerRequest {
+		request := &wire.DisableDevicesRequest{MemberName: memberName, ClosesInvitations: closesInvitations}
+		for _, device := range devices[start:min(len(devices), start+wire.MaxMembersPerRequest)] {
+			request.Devices = append(request.Devices, &wire.FindMemberDevicesResponse_Device{Key: device.Key[:], Name: device.Name})
+		}
+		if _, err := session.CallCluster(ctx, m.client, wire.DisableDevices, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package cluster
+
+// A disabled device keeps its approvals, which only an administrator of each volume can remove, but has no role.
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// maxSearchedApprovals is the number of approvals at which a page of FindMemberDevices ends.
+const maxSearchedApprovals = 1 << 16
+
+func encodeDisabledKey(deviceKey []byte) []byte {
+	return append([]byte{prefixDisabledDevice}, deviceKey...)
+}
+
+func isDisabled(reader kv.Reader, deviceKey []byte) bool {
+	return reader.Get(encodeDisabledKey(deviceKey)) != nil
+}
+
+func checkNotDisabled(reader kv.Reader, deviceKey []byte) error {
+	if isDisabled(reader, deviceKey) {
+		return errcode.New(errcode.PermissionDenied, "device %x is disabled; join with a new identity", deviceKey)
+	}
+	return nil
+}
+
+// isDisabledIn exempts the root key of the volume.
+func isDisabledIn(reader kv.Reader, deviceKey []byte, volumeName string) bool {
+	return isDisabled(reader, deviceKey) && !bytes.Equal(deviceKey, getRootKey(reader, findVolumeByName(reader, volumeName).GetId()))
+}
+
+// listOpenInvitations returns the open invitations of a member in all volumes.
+func listOpenInvitations(reader kv.Reader, memberName string) (invitations []*wire.Invitation) {
+	const volumeIDSize = 8
+	nameHash := chain.Hash([]byte(memberName))
+	scanPrefix(reader, []byte{prefixInvitation}, nil, func(suffix, value []byte) bool {
+		if bytes.HasPrefix(suffix[volumeIDSize:], nameHash) {
+			if invitation := wire.DecodeStored[wire.Invitation](value); !invitation.Closed {
+				invitations = append(invitations, invitation)
+			}
+		}
+		return true
+	})
+	return invitations
+}
+
+func applyDisableDevices(tx *auditWriter, request *wire.DisableDevicesRequest) {
+	if request.ClosesInvitations {
+		for _, invitation := range listOpenInvitations(tx, request.MemberName) {
+			closeInvitations(tx, invitation.Volume, request.MemberName, nil)
+		}
+	}
+	var approvals []*wire.Approval
+	for _, d := range request.Devices {
+		approvals = append(approvals, &wire.Approval{MemberName: request.MemberName, DeviceName: d.Name, DeviceKey: d.Key})
+	}
+	disableDevices(tx, approvals)
+}
+
+// disableDevices takes the key and the names of each device from its approval.
+func disableDevices(tx *auditWriter, approvals []*wire.Approval) {
+	change, isOwner := &wire.AccessChange{}, map[string]bool{}
+	for _, d := range approvals {
+		if isDisabled(tx, d.DeviceKey) {
+			continue
+		}
+		tx.Set(encodeDisabledKey(d.DeviceKey), nil)
+		tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_DISABLE_DEVICE, MemberName: d.MemberName, DeviceName: d.DeviceName, DeviceKey: d.DeviceKey})
+		beginExposure(tx, d.DeviceKey)
+		principal := rpc.NewMemberPeer(d.DeviceKey).Name
+		change.Devices, isOwner[principal] = append(change.Devices, principal), true
+	}
+	if len(change.Devices) > 0 {
+		appendAccessChange(tx, change)
+		applyEndSessions(tx, listOwnedSessions(tx, isOwner))
+	}
+}
+
+// requireLevelEverywhere precedes a command that can add AccessChange.Devices, which the gate of an older storage server ignores.
+func (s *service) requireLevelEverywhere(ctx context.Context) error {
+	placementMap, err := s.readPlacement(ctx)
+	if err == nil && placementMap.FeatureLevel < format.FeatureLevel3 {
+		return errcode.New(errcode.UnsupportedVersion, "the request needs feature level %d, but the cluster is at level %d; upgrade every server", format.FeatureLevel3, placementMap.FeatureLevel)
+	}
+	return err
+}
+
+func (s *service) handleDisableDevices(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.DisableDevicesRequest) (*wire.Empty, error) {
+	if err := chain.ValidateName("member name", request.MemberName); err != nil {
+		return nil, err
+	}
+	if len(request.Devices) > wire.MaxMembersPerRequest {
+		return nil, errcode.New(errcode.TooLarge, "request has %d devices, limit %d", len(request.Devices), wire.MaxMembersPerRequest)
+	}
+	for _, d := range request.Devices {
+		if len(d.GetKey()) != ed25519.PublicKeySize || len(d.Name) > chain.MaxNameSize {
+			return nil, errcode.New(errcode.InvalidArgument, "device has a key of %d bytes and a name of %d, expected %d and at most %d",
+				len(d.GetKey()), len(d.GetName()), ed25519.PublicKeySize, chain.MaxNameSize)
+		}
+	}
+	if err := s.requireLevelEverywhere(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{DisableDevices: request}); err != nil {
+		return nil, err
+	}
+	if err := s.finishExposures(ctx); err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.enforceAccessLog(ctx)
+}
+
+// findOtherMemberName searches the first volumes of a device. An administrator can approve anyone's key under any name.
+func findOtherMemberName(reader kv.Reader, approval *wire.Approval) (otherName string) {
+	const maxVolumeCount = 64
+	volumeCount := 0
+	scanPrefix(reader, encodeRoleKey(approval.DeviceKey, ""), nil, func(name, _ []byte) bool {
+		if other := findApproval(reader, findVolumeByName(reader, string(name)).GetId(), approval.DeviceKey); other.GetMemberName() != approval.MemberName {
+			otherName = other.GetMemberName()
+		}
+		volumeCount++
+		return otherName == "" && volumeCount < maxVolumeCount
+	})
+	return otherName
+}
+
+// handleFindMemberDevices reads every approval, because those of earlier releases have no index by name.
+func (s *service) handleFindMemberDevices(ctx context.Context, _ rpc.Peer, request *wire.FindMemberDevicesRequest) (*wire.FindMemberDevicesResponse, error) {
+	if err := validateToken("page_token", request.PageToken); err != nil {
+		return nil, err
+	}
+	if err := chain.ValidateName("member name", request.MemberName); err != nil {
+		return nil, err
+	}
+	response := &wire.FindMemberDevicesResponse{}
+	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		if len(request.PageToken) == 0 {
+			response.HasInvitations = len(listOpenInvitations(reader, request.MemberName)) > 0
+			response.IsClusterAdministrator = reader.Get(encodeAdministratorKey(request.MemberName)) != nil &&
+				!slices.Contains(readRevokedAdministrators(reader), request.MemberName)
+		}
+		isListed := map[string]bool{}
+		addDevice := func(approval *wire.Approval) {
+			if key := string(approval.DeviceKey) + approval.DeviceName; !isListed[key] {
+				isListed[key] = true
+				response.Devices = append(response.Devices, &wire.FindMemberDevicesResponse_Device{
+					Key: approval.DeviceKey, Name: approval.DeviceName, RecipientHash: approval.RecipientHash,
+					IsDisabled: isDisabled(reader, approval.DeviceKey), OtherMemberName: findOtherMemberName(reader, approval),
+				})
+			}
+		}
+		name, searchedCount := []byte(request.MemberName), 0
+		scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
+			if searchedCount++; searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
+				response.NextPageToken = suffix
+				return false
+			}
+			if bytes.Contains(signed, name) {
+				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName {
+					addDevice(approval)
+				}
+			}
+			return true
+		})
+		return nil
+	})
+}
