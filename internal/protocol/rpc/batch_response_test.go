@@ -41,14 +41,14 @@ func (c *segmentConn) Read(destination []byte) (int, error) {
 	return size, nil
 }
 
-var _ nonblockingWriter = (*segmentConn)(nil)
+var _ NonblockingWriter = (*segmentConn)(nil)
 
-func (c *segmentConn) tryWrite(data []byte) (bool, error) {
+func (c *segmentConn) TryWrite(data []byte) (bool, error) {
 	c.writeSizes = append(c.writeSizes, len(data))
 	return true, nil
 }
 
-func (*segmentConn) flush() error { return nil }
+func (*segmentConn) Flush() error { return nil }
 
 func TestResponsesToRequestsThatArrivedTogetherShareAWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

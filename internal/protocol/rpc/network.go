@@ -66,6 +66,14 @@ type AttachableConn interface {
 	Attach(e *executor.Executor, onReadable func()) error
 }
 
+// NonblockingWriter is a Conn that can be written without waiting for the peer.
+type NonblockingWriter interface {
+	// TryWrite accepts all of data, and reports whether it could send all of it. If not, Flush must be called before the next TryWrite.
+	TryWrite(data []byte) (isComplete bool, err error)
+	// Flush blocks until the remainder is sent.
+	Flush() error
+}
+
 // ErrWouldBlock is the result of an attached connection's Read while no byte has arrived.
 var ErrWouldBlock net.Error = &wouldBlockError{}
 

@@ -25,15 +25,6 @@ const (
 	coalesceCallCount = 8
 )
 
-// nonblockingWriter is a Conn that can be written without waiting for the peer.
-type nonblockingWriter interface {
-	// tryWrite accepts all of data, and reports whether the kernel took all of it. If not, flush must
-	// be called before the next tryWrite.
-	tryWrite(data []byte) (complete bool, err error)
-	// flush blocks until the remainder is written.
-	flush() error
-}
-
 type counter interface{ Add(delta int64) int64 }
 
 // sender is the send queue of a connection. At most one goroutine is the writer at a time: the one
@@ -54,7 +45,7 @@ type sender struct {
 
 	// conn and nonblocking are set once, by start.
 	conn        Conn
-	nonblocking nonblockingWriter
+	nonblocking NonblockingWriter
 
 	mutex   sync.Mutex
 	queue   []*buffer
@@ -77,7 +68,7 @@ func (s *sender) setExecutor(e *executor.Executor) {
 // socket buffer, and leaves before the peer's is checked, so both sides can report a version mismatch.
 func (s *sender) start(conn Conn) {
 	s.conn = conn
-	s.nonblocking, _ = conn.(nonblockingWriter)
+	s.nonblocking, _ = conn.(NonblockingWriter)
 	if _, err := conn.Write(append([]byte(magic), format.Version)); err != nil {
 		s.close()
 	}
@@ -135,9 +126,8 @@ func (s *sender) flushNow(callCount int) {
 		return
 	}
 	s.writing = true
-	isSmall := cap(s.queue[0].data) <= coalesceSize
 	s.mutex.Unlock()
-	if isSmall && s.nonblocking != nil && callCount < coalesceCallCount {
+	if s.nonblocking != nil && callCount < coalesceCallCount {
 		s.writeInline()
 	} else {
 		go s.drainQueue()
@@ -172,39 +162,40 @@ func (s *sender) popBuffer() *buffer {
 	return b
 }
 
-// writeInline writes one buffer without blocking, and leaves the rest to a goroutine.
+// writeInline writes small frames without blocking, up to maxWriteSize, and leaves the rest to a goroutine.
 func (s *sender) writeInline() {
-	b := s.popBuffer()
-	if b == nil {
-		return
-	}
-	complete, err := s.nonblocking.tryWrite(b.data)
-	s.releaseBuffer(b)
-	if err != nil {
-		s.close()
-		return
-	}
-	if !complete {
-		go func() {
-			if s.runWithTimeout(s.nonblocking.flush) != nil {
-				s.close()
-			}
-			s.drainQueue()
-		}()
-		return
-	}
-	s.mutex.Lock()
-	hasMore := len(s.queue) > 0
-	s.writing = hasMore
-	s.mutex.Unlock()
-	if hasMore {
-		go s.drainQueue()
+	for budget := maxWriteSize; ; {
+		b := s.popBuffer()
+		if b == nil {
+			return
+		}
+		if budget -= len(b.data); budget < 0 || cap(b.data) > coalesceSize {
+			go s.writeBuffers(b)
+			return
+		}
+		isComplete, err := s.nonblocking.TryWrite(b.data)
+		if s.releaseBuffer(b); err != nil {
+			s.close()
+		} else if !isComplete {
+			go s.finishBlockedWrite()
+			return
+		}
 	}
 }
 
+func (s *sender) finishBlockedWrite() {
+	if s.runWithTimeout(s.nonblocking.Flush) != nil {
+		s.close()
+	}
+	s.drainQueue()
+}
+
 // drainQueue writes until the queue is empty.
-func (s *sender) drainQueue() {
-	for b := s.popBuffer(); b != nil; b = s.popBuffer() {
+func (s *sender) drainQueue() { s.writeBuffers(s.popBuffer()) }
+
+// writeBuffers is drainQueue after a popBuffer.
+func (s *sender) writeBuffers(first *buffer) {
+	for b := first; b != nil; b = s.popBuffer() {
 		for piece := range slices.Chunk(b.data, maxWriteSize) {
 			if s.writeBlocking(piece) != nil {
 				s.close()
@@ -222,10 +213,10 @@ func (s *sender) writeBlocking(data []byte) error {
 			return err
 		})
 	}
-	if complete, err := s.nonblocking.tryWrite(data); complete || err != nil {
+	if complete, err := s.nonblocking.TryWrite(data); complete || err != nil {
 		return err
 	}
-	return s.runWithTimeout(s.nonblocking.flush)
+	return s.runWithTimeout(s.nonblocking.Flush)
 }
 
 func (s *sender) runWithTimeout(write func() error) error {

@@ -11,7 +11,14 @@ import (
 )
 
 // transferState holds a socket's system call in progress in each direction.
-type transferState struct{ receive, send rawTransfer }
+type transferState struct {
+	receive, send rawTransfer
+	sendTime      time.Time
+}
+
+// minAcknowledgementDelay is below the 40 ms for which Linux delays an acknowledgement. So a socket that was written more recently
+// still delays them.
+const minAcknowledgementDelay = 30 * time.Millisecond
 
 // rawTransfer makes recvfrom or sendto calls that the Go scheduler is not told about. They cannot block,
 // but a loopback write takes long enough for the runtime to wake another thread for the caller's
@@ -28,7 +35,11 @@ type rawTransfer struct {
 func (t *transferState) initialize() {
 	t.receive = rawTransfer{number: unix.SYS_RECVFROM, flags: unix.MSG_DONTWAIT, attempt: t.receive.call}
 	t.send = rawTransfer{number: unix.SYS_SENDTO, flags: unix.MSG_NOSIGNAL | unix.MSG_DONTWAIT, attempt: func(descriptor uintptr) bool {
-		delayAcknowledgements(descriptor)
+		now := time.Now()
+		if now.Sub(t.sendTime) >= minAcknowledgementDelay {
+			delayAcknowledgements(descriptor)
+		}
+		t.sendTime = now
 		t.send.call(descriptor)
 		return true
 	}}

@@ -197,10 +197,10 @@ func classifyTLSError(err error) error {
 func (c *tlsConn) Write(data []byte) (written int, err error) {
 	for written < len(data) {
 		piece := data[written:min(len(data), written+maxWriteSize)]
-		if _, err := c.tryWrite(piece); err != nil {
+		if _, err := c.TryWrite(piece); err != nil {
 			return written, err
 		}
-		if err := c.flush(); err != nil {
+		if err := c.Flush(); err != nil {
 			return written, err
 		}
 		written += len(piece)
@@ -208,7 +208,8 @@ func (c *tlsConn) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
-func (c *tlsConn) tryWrite(data []byte) (complete bool, err error) {
+// TryWrite implements NonblockingWriter.
+func (c *tlsConn) TryWrite(data []byte) (complete bool, err error) {
 	c.socket.reserve(len(data))
 	if _, err := c.Conn.Write(data); err != nil {
 		return false, err
@@ -225,7 +226,7 @@ func (c *tlsConn) Attach(e *executor.Executor, onReadable func()) error {
 	return c.socket.attach(e, onReadable)
 }
 
-func (c *tlsConn) flush() error { return c.socket.flush() }
+func (c *tlsConn) Flush() error { return c.socket.flush() }
 
 // Close omits the close_notify alert, which can block. Frames have lengths, so truncation is detected.
 func (c *tlsConn) Close() error {

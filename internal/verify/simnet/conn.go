@@ -75,18 +75,33 @@ func (c *conn) Attach(e *executor.Executor, onReadable func()) error {
 
 // Write blocks while the receiver has windowSize unread bytes.
 func (c *conn) Write(data []byte) (int, error) {
+	if err := c.Flush(); err != nil {
+		return 0, err
+	}
+	if _, err := c.TryWrite(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// TryWrite implements rpc.NonblockingWriter.
+func (c *conn) TryWrite(data []byte) (isComplete bool, err error) {
+	c.net.mutex.Lock()
+	defer c.net.mutex.Unlock()
+	if c.err == nil && !c.output.write(data, c.net.getFaultsLocked(c.output.link)) {
+		c.resetLocked()
+	}
+	return c.output.unreadBytes < windowSize, c.err
+}
+
+// Flush implements rpc.NonblockingWriter.
+func (c *conn) Flush() error {
 	c.net.mutex.Lock()
 	defer c.net.mutex.Unlock()
 	for c.err == nil && c.output.unreadBytes >= windowSize {
 		c.output.changed.Wait()
 	}
-	if c.err == nil && !c.output.write(data, c.net.getFaultsLocked(c.output.link)) {
-		c.resetLocked()
-	}
-	if c.err != nil {
-		return 0, c.err
-	}
-	return len(data), nil
+	return c.err
 }
 
 // Close lets the peer read what was written, and then io.EOF.
