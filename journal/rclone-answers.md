@@ -45,6 +45,6 @@ The first version of this entry said that rclone does all of this with other ser
 | --- | --- | --- | --- |
 | dav1 | An edit of equal size between the upload and its verification is overwritten by the retry. | Kept: Apache has no checksum, so rclone does not notice the edit. | The retry is an unconditional `PUT` with a correct checksum, like any intended overwrite. Only a false checksum, which was dav2, kept rclone from sending it. |
 | remote3 | An upload of a changing source ends without the file. With 1.60, a download whose source is replaced at equal size deletes the local file. | A file stays, of an unverified version. | rclone acts on a true checksum. The local deletion sends no request. |
-| dav7 | A listing that is refused because of a sparse file of 2 GiB makes 1.73 overwrite despite `--ignore-existing`. | Kept: the listing succeeds. After a 503, it is overwritten too. | rclone takes any failed listing for an empty one, and then sends an ordinary `PUT`. |
+| dav7 | A listing that is refused because of a sparse file of 2 GiB makes 1.73 overwrite despite `--ignore-existing`. | Kept: the listing succeeds. After a 503, it is overwritten too. | rclone takes any failed listing for an empty one, and then sends an ordinary `PUT`. The refusal itself is a choice: without that checksum rclone compares only sizes and silently skips edits, and hashing holes takes unbounded time. |
 
 Whatever rclone removes or replaces on the volume in these cases is in the trash.

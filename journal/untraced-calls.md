@@ -47,7 +47,18 @@ call has returned. A request that continues the call before the grant is refused
 The cost falls on overlapping writers. In one run each on a loaded machine, four fio jobs that overwrote the same 16 MiB through `io_uring` wrote 81 MiB/s instead of 141 in sequence, and 98 instead of 114 at random.
 No call was short or refused.
 
-A request of 256 small buffers cannot be told from a small write, so treating it as a part would delay every overlapping `io_uring` write. Such calls can still mix.
+That covered only requests of over 992 KiB. But the kernel ends a request at 256 page segments, so 32 unaligned buffers of 64 KiB still mixed in 27 of 40 rounds, and 1,024 of 512 bytes in 30.
+It also refused 5 of 45 sequential writers, whose next call took the lock before the probe.
+
+| Option | Result |
+| --- | --- |
+| Every overlapping write waits for any request of 256 bytes or more | No mix, but four fio jobs on the same 256 KiB became 7 to 26 times slower. |
+| Refuse the continuation without a wait | No mix, but 6 of 8 fio jobs got `ESTALE`. |
+| **From 256 bytes on, wait only to overtake** | 0 of 280 rounds mixed, and 0 of 15 sequential writers were refused. |
+
+A write that ends within a call's applied bytes simply follows that call, so it needs no wait. After such an overwrite, a third write beyond the call's end waits only if the request was nearly full.
+Otherwise each overwritten page of a database would delay writes to all later pages. So two ordered writes can still fall between the parts of one vectored call, though neither mixes with it.
+A vectored append below 992 KiB per request is not refused, because that limit would have to fall to a third, or to 256 bytes. Beside another client's append it returns a true short count.
 
 ## Wrong guesses
 
@@ -66,7 +77,7 @@ Kind 1 is fixed or refused, 2 is the same on ext4, and 3 is beyond a fix. The ru
 | --- | --- | --- | --- |
 | known11 | 1 | The flag is gone. The write gets `ESTALE` and changes nothing. | `TestUntracedCallsWorkUntilForeignChange` |
 | known12 | 1, and 3 for a part | `RWF_NOAPPEND` gets `ESTALE`, and a large `O_APPEND` write `EMSGSIZE`. An append with `RWF_APPEND` or over 256 small buffers [is sent like plain calls](split-writes.md#appends-that-are-not-traced), so it returns the count of a contiguous prefix, as in the third release. | The same: `NoAppendFlagAtStaleSize`, `*AppendDuringAppend` |
-| known3 | 1 for writes, 2 for reads and `O_DIRECT`; open for over 256 small buffers on one mount | See above for writes. On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*DuringOverwrite`; `TestUntracedWriteDoesNotMixWithOverwrite` |
+| known3 | 1 for two writes, 2 for reads and `O_DIRECT` | See above for writes. On ext4, 88 of 300 `io_uring` reads of 4 MiB mixed two writes, and 41 of 300 reads saw a part of such a write. | The same: `*DuringOverwrite`; `TestUntracedWriteDoesNotMixWithOverwrite` |
 | retry1 | 1 across clients, otherwise 2 | On ext4, 104 of 30,000 reads past the end mixed two versions. | `TestShortRingReadsHaveOneGeneration` |
 | ring1 | 1 | The continuation gets `ESTALE`, so the count is right. | `TestShortRingCalls` under `.ci/test-kernel`, `TestRequestIsTracedOnlyIfDescriptorAndRangeMatch` |
 | ring2 | 2 with `O_DIRECT`, otherwise 1 | On ext4, two writes at offset -1 with `O_DIRECT` both went to offset 0, also on 6.1 and 6.12. A kernel that loses the offset without it was not available, so that refusal has only a unit test. | `TestSuspectOffsetsRefuseUntracedRequests` |

@@ -1,12 +1,13 @@
 package mount
 
 // Overwrites share the inode's lock, so one could land between two requests of an untraced call, and the file would keep a mix
-// of both. Instead, it waits for a call whose applied requests it overlaps. Nothing marks a call's last request, so the wait ends
-// after nextRequestTimeout, and the call is refused if it then sends another (journal/untraced-calls.md).
+// of both. Instead, a write never overtakes a call whose applied bytes it overwrites. Nothing marks a call's last request, so the
+// wait ends after a timeout, and the call is refused if it then sends another (journal/untraced-calls.md).
 
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -17,8 +18,11 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
-// nextRequestTimeout is how long a write waits for the next request of a writeSpan.
-const nextRequestTimeout = 100 * time.Millisecond
+// A write waits barrierDelay for the next request of a writeSpan, starts a barrier, and then waits nextRequestTimeout.
+const (
+	barrierDelay       = 25 * time.Millisecond
+	nextRequestTimeout = 100 * time.Millisecond
+)
 
 // allHandles is the ID of no handle.
 const allHandles = 0
@@ -29,8 +33,9 @@ var errOverwritten = errors.New("another write has changed the bytes of the call
 //
 // As on ext4, writes with O_DIRECT can mix. The users of a loop device expect no atomicity.
 func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.WriteIn, size int, isTraced bool, apply func() error) error {
-	request := writeSpan{writer: writerKey{in.Fh, in.Pid}, start: in.Offset, end: in.Offset + uint64(size)}
-	request.mayContinue = !isTraced && f.mayBeFull(in.Size) && in.Flags&syscall.O_DIRECT == 0 && !caller.IsKernelThread(in.Pid)
+	request := writeSpan{writer: writerKey{in.Fh, in.Pid}, start: in.Offset, end: in.Offset + uint64(size), isLarge: f.mayBeFull(in.Size)}
+	// The kernel ends a request at a number of pages, and each of them can hold a buffer of one byte.
+	request.mayContinue = !isTraced && int(in.Size) >= f.requestSize/os.Getpagesize() && in.Flags&syscall.O_DIRECT == 0 && !caller.IsKernelThread(in.Pid)
 	span, err := file.writes.beginWrite(ctx, request, isTraced, func() {
 		go f.resetKernelSize(f.lifetime, file) //nolint:errcheck // Without the barrier, more calls are refused.
 	})
@@ -45,20 +50,49 @@ func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.Writ
 type writeSpan struct {
 	writer     writerKey
 	start, end uint64
+	// appliedEnd is the start of the request in progress, or end.
+	appliedEnd uint64
+	// sequence orders the last requests of a file's spans.
+	sequence uint64
+	// isLarge is set if the last request was nearly full, and hasOverwrite once another write has changed applied bytes.
+	isLarge, hasOverwrite bool
 	// mayContinue is set if another request of the call can follow the one that ends at end.
 	mayContinue bool
 	// isSplit is set if the span has, or may get, several requests.
 	isSplit bool
 	// replyTime is zero while a request is in progress.
 	replyTime time.Time
-	// hasBarrier is set once a write has started a barrier for the span, and isOverwritten once one has stopped waiting for it.
-	hasBarrier, isOverwritten bool
+	// barrierTime is zero until a write has started a barrier for the span.
+	barrierTime time.Time
+	// isOverwritten is set once a write has stopped waiting for the span.
+	isOverwritten bool
+}
+
+func (s *writeSpan) overlaps(other *writeSpan) bool {
+	return max(s.start, other.start) < min(s.end, other.end)
+}
+
+// mustWait reports whether request, the next of s, could be overwritten by the rest of a call that has to precede it.
+// A span with applied bytes waits only for one that is ahead of it, and none waits for an empty span, so the waits form no cycle.
+func (s *writeSpan) mustWait(request, other *writeSpan) bool {
+	switch {
+	case other == s || other.isOverwritten || !s.isSplit && !other.isSplit:
+		return false
+	case request.overlaps(other):
+		return request.end > other.appliedEnd
+	case s.start < s.end:
+		return s.overlaps(other) && s.end == other.end && other.sequence < s.sequence
+	default: // The request may follow the overwrite, which follows other.
+		return other.isLarge && other.hasOverwrite && request.start >= other.end
+	}
 }
 
 // writeOrder has the writeSpans of a file. The zero value is empty.
 type writeOrder struct {
 	mutex sync.Mutex
 	spans []*writeSpan
+	// requestCount numbers the admitted requests.
+	requestCount uint64
 	// changed is closed when a request ends. It is nil unless a write waits.
 	changed chan struct{}
 }
@@ -67,25 +101,27 @@ type writeOrder struct {
 // or the error of ctx.
 //
 // startBarrier must request the inode's exclusive lock in the background, and call removeIdleSpans while that is held. Later
-// calls queue behind it, so they cannot prolong the wait, and are not taken for the rest of an overwritten span.
+// calls queue behind it, so they are not taken for the rest of an overwritten span.
 func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced bool, startBarrier func()) (*writeSpan, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, isSplit: request.mayContinue}
+	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, appliedEnd: request.start, isSplit: request.mayContinue}
 	if previous := o.takeIdleSpan(request.writer.threadID); previous != nil && !isTraced && previous.writer == request.writer && previous.end == request.start {
 		if previous.isOverwritten {
 			return nil, errOverwritten
 		}
-		own.start, own.isSplit, own.hasBarrier = previous.start, true, previous.hasBarrier
+		own.start, own.isSplit, own.sequence = previous.start, true, previous.sequence
+		own.isLarge, own.hasOverwrite = previous.isLarge, previous.hasOverwrite
 	}
 	o.spans = append(o.spans, own)
 	for {
-		// A span waits only for one with a higher end, so the waits form no cycle.
-		index := slices.IndexFunc(o.spans, func(other *writeSpan) bool {
-			return other != own && (own.isSplit || other.isSplit) && !other.isOverwritten && max(request.start, other.start) < min(request.end, other.end)
-		})
+		index := slices.IndexFunc(o.spans, func(other *writeSpan) bool { return own.mustWait(&request, other) })
 		if index < 0 {
-			own.end, own.mayContinue = request.end, request.mayContinue
+			for _, other := range o.spans {
+				other.hasOverwrite = other.hasOverwrite || request.overlaps(other)
+			}
+			o.requestCount++
+			own.end, own.mayContinue, own.isLarge, own.sequence = request.end, request.mayContinue, request.isLarge, o.requestCount
 			return own, nil
 		}
 		if err := o.waitForSpan(ctx, o.spans[index], startBarrier); err != nil {
@@ -97,13 +133,16 @@ func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced
 
 // waitForSpan releases o.mutex until any request has ended, or marks span as overwritten.
 func (o *writeOrder) waitForSpan(ctx context.Context, span *writeSpan, startBarrier func()) error {
-	if span.isSplit && !span.hasBarrier {
-		span.hasBarrier = true
-		startBarrier()
-	}
 	var timeout <-chan time.Time
 	if !span.replyTime.IsZero() {
-		remainingTime := nextRequestTimeout - time.Since(span.replyTime)
+		remainingTime := barrierDelay - time.Since(span.replyTime)
+		if remainingTime <= 0 {
+			if span.barrierTime.IsZero() {
+				span.barrierTime = time.Now()
+				startBarrier()
+			}
+			remainingTime = nextRequestTimeout - time.Since(span.barrierTime)
+		}
 		if span.isOverwritten = remainingTime <= 0; span.isOverwritten {
 			return nil
 		}
@@ -126,7 +165,7 @@ func (o *writeOrder) waitForSpan(ctx context.Context, span *writeSpan, startBarr
 func (o *writeOrder) endWrite(span *writeSpan, isApplied bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	span.replyTime = time.Now()
+	span.replyTime, span.appliedEnd = time.Now(), span.end
 	o.removeSpans(func(other *writeSpan) bool { return other == span && (!isApplied || !span.mayContinue) })
 }
 

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -71,7 +70,7 @@ func testOverwriteEndsBlockedCall(f *fixture, pager *mountProcess, write positio
 	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, f.onB("file"))[0] == 'a' })
 	var overwriter errgroup.Group
 	overwriter.Go(func() error { return writeWithFlags(other, repeatByte('b', size), 0, 0) })
-	waitUntil(f.T, "the overwrite has begun", func() bool { return readFile(f.T, f.onB("file"))[0] == 'b' })
+	waitUntil(f.T, "the overwrite has passed the call", func() bool { return readFile(f.T, f.onB("file"))[size-1] == 'b' })
 	byteCount, err := finish()
 	require.NoError(f, err)
 	require.NoError(f, overwriter.Wait())
@@ -97,7 +96,7 @@ func testOverwriteBetweenSmallBuffers(f *fixture, pager *mountProcess) {
 	_, err := finish()
 	require.NoError(f, err)
 	contents := readFile(f.T, f.onB("file"))
-	knownbug.ExpectFailure(f, "known3", func(t require.TestingT) { require.Equal(t, repeatByte(contents[0], size), contents) })
+	require.Equal(f, repeatByte(contents[0], size), contents)
 }
 
 // Each call starts where a later request of the previous one would.
