@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -114,8 +115,8 @@ func (config *Config) setDefaults() {
 	config.MaxDelayedDeletions = cmp.Or(config.MaxDelayedDeletions, 1<<19)
 }
 
-func (config *Config) getDriveOptions(onChange func(groups ...uint32)) drive.Options {
-	return drive.Options{ServerName: config.Name, Directories: config.Directories, OnChange: onChange, Timeout: config.DiskTimeout, Store: fragment.Options{
+func (config *Config) getDriveOptions(executors []*executor.Executor, onChange func(groups ...uint32)) drive.Options {
+	return drive.Options{ServerName: config.Name, Directories: config.Directories, OnChange: onChange, Executors: executors, Timeout: config.DiskTimeout, Store: fragment.Options{
 		FS:            config.FS,
 		Logger:        config.Logger,
 		CapacityBytes: config.CapacityBytes,

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"context"
-	"crypto/hmac"
 	"slices"
 	"strings"
 
@@ -24,114 +22,125 @@ func (s *Server) handleGetReceiptKey(caller rpc.Peer, _ *wire.ReceiptKeyRequest,
 	reply(&wire.ReceiptKey{Key: s.receiptSecret.DeriveKey(caller), Incarnation: s.incarnation}, nil)
 }
 
-// replicatePut stores a put, and forwards it to the servers that it names.
-func (s *Server) replicatePut(current *assignment, caller rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
-	if len(request.Forwards) == 0 {
-		s.storePut(current, request, reply)
-		return
-	}
-	addresses, err := current.resolveForwards(request)
-	if err != nil {
-		reply(nil, err)
-		return
-	}
-	response := &wire.PutResponse{Incarnation: s.incarnation, IsUnconfirmed: true}
-	for range addresses {
-		response.Forwards = append(response.Forwards, &wire.ForwardResult{})
-	}
-	copies := &copyCollector{pendingCount: len(addresses) + 1, sendReply: func() { reply(response, nil) }}
-	forwarded := receipt.CopyPut(request)
-	for index, forward := range request.Forwards {
-		forwarded.Origin = &wire.PutOrigin{Role: uint32(caller.Role), Name: caller.Name, IsMember: caller.IsMember, Authenticator: forward.Authenticator}
-		wire.Put.Start(s.forwardPool, addresses[index], forwarded, s.config.CallTimeout, func(answer *wire.PutResponse, err error) {
-			copies.recordResult(err, func() {
-				response.Forwards[index].Receipt, response.Forwards[index].HasFailed = answer.GetReceipt(), err != nil
-			})
-		})
-	}
-	// The local copy comes last, because the store blocks under backpressure.
-	s.storePut(current, request, func(_ *wire.PutResponse, err error) {
-		copies.recordResult(err, func() { response.IsUnconfirmed = err != nil })
-	})
-}
-
-// resolveForwards returns the address of each of request.Forwards. They and this server must serve the
-// fragment's group, so a client cannot direct traffic anywhere else.
-func (a *assignment) resolveForwards(request *wire.PutRequest) (addresses []string, err error) {
-	r, err := a.parseRange(request.Range)
-	if err != nil {
-		return nil, err
-	}
-	members := a.Groups[r.Group].Servers
-	for _, forward := range request.Forwards {
+// resolveForwards returns the index of each forward's server. They and this server must serve the fragment's
+// group, so a client cannot direct traffic anywhere else.
+func (a *assignment) resolveForwards(group uint32, forwards []*wire.PutForward) (peers [maxForwardCount]uint32, err error) {
+	members := a.Groups[group].Servers
+	for position, forward := range forwards {
 		index := slices.IndexFunc(members, func(member uint32) bool { return member != a.self && a.Servers[member].Name == forward.Server })
-		if index < 0 || a.roles[r.Group] != roleServing {
-			return nil, errcode.New(errcode.StalePlacement, "server %.64q is not a peer in group %d at placement epoch %d", forward.Server, r.Group, a.Epoch)
+		if index < 0 || a.roles[group] != roleServing {
+			return peers, errcode.New(errcode.StalePlacement, "server %.64q is not a peer in group %d at placement epoch %d", forward.Server, group, a.Epoch)
 		}
-		addresses = append(addresses, a.Servers[members[index]].Address)
+		peers[position] = members[index]
 	}
-	return addresses, nil
+	return peers, nil
 }
 
-// copyCollector calls sendReply once: when a quorum of copies is durable, or when none is pending.
+// forward sends request to the servers of its Forwards, if any.
+func (p *putCall) forward(current *assignment, peers [maxForwardCount]uint32, request *wire.PutRequest) {
+	if len(request.Forwards) == 0 {
+		return
+	}
+	s, forwarded := p.server, receipt.CopyPut(request)
+	forwarded.Origin = &wire.PutOrigin{Role: uint32(p.origin.Role), Name: p.origin.Name, IsMember: p.origin.IsMember}
+	for index, forward := range request.Forwards {
+		forwarded.Origin.Authenticator = forward.Authenticator
+		remote, pool := &p.copies.remotes[index], s.forwardPools[int(peers[index])%len(s.forwardPools)]
+		wire.Put.StartObserved(pool, current.Servers[peers[index]].Address, forwarded, &remote.response, rpc.Timeout{Duration: s.config.CallTimeout}, remote)
+	}
+}
+
+// copyCollector replies once: when a quorum of copies is durable, or when none is pending.
 type copyCollector struct {
-	sendReply func()
+	put     *putCall
+	remotes [maxForwardCount]remoteCopy
+	results [maxForwardCount]*wire.ForwardResult
 
-	mutex                      failstop.Mutex
+	mutex                      failstop.Mutex // also guards put.response
 	pendingCount, durableCount int
+	isHeld, hasReplied         bool
 }
 
-// recordResult takes the result of one copy. It calls updateResponse unless the reply has been sent.
-func (c *copyCollector) recordResult(err error, updateResponse func()) {
+// remoteCopy is one forwarded call.
+type remoteCopy struct {
+	collector *copyCollector
+	response  wire.PutResponse
+	result    wire.ForwardResult
+}
+
+func newCopyCollector(p *putCall, forwardCount int) *copyCollector {
+	c := &copyCollector{put: p, pendingCount: forwardCount + 1}
+	for index := range forwardCount {
+		c.remotes[index].collector, c.results[index] = c, &c.remotes[index].result
+	}
+	p.response.Incarnation, p.response.IsUnconfirmed, p.response.Forwards = p.server.incarnation, true, c.results[:forwardCount]
+	return c
+}
+
+// HandleResult implements rpc.CallObserver.
+func (r *remoteCopy) HandleResult(err error) {
+	r.collector.mutex.Lock()
+	defer r.collector.mutex.Unlock()
+	if r.result.HasFailed = err != nil; err == nil {
+		r.result.Receipt = r.response.Receipt
+	}
+	r.collector.countResult(err)
+}
+
+// HandleStatusChange implements rpc.CallObserver.
+func (*remoteCopy) HandleStatusChange() {}
+
+func (c *copyCollector) recordLocalResult(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.durableCount == putQuorumSize {
-		return
-	}
-	updateResponse()
+	c.put.response.IsUnconfirmed = err != nil
+	c.countResult(err)
+}
+
+func (c *copyCollector) countResult(err error) {
 	if c.pendingCount--; err == nil {
 		c.durableCount++
 	}
-	if c.durableCount == putQuorumSize || c.pendingCount == 0 {
-		c.sendReply()
+	c.replyIfComplete()
+}
+
+func (c *copyCollector) replyIfComplete() {
+	if !c.hasReplied && !c.isHeld && (c.durableCount >= putQuorumSize || c.pendingCount == 0) {
+		c.hasReplied = true
+		c.put.call.Reply(&c.put.response, nil)
 	}
 }
 
-// acceptForwardedPut borrows a put from another storage server. It treats it as if its origin had sent it,
-// and adds a receipt to the reply.
-func (s *Server) acceptForwardedPut(request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
+// setHeld delays the reply while isHeld is set. It does nothing to a nil collector.
+func (c *copyCollector) setHeld(isHeld bool) {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isHeld = isHeld
+		c.replyIfComplete()
+	}
+}
+
+// authorizeForwarded treats a put from another storage server as if its origin had sent it, and prepares a receipt.
+func (p *putCall) authorizeForwarded(request *wire.PutRequest) {
+	s := p.server
 	// The gate may keep the name, which is borrowed.
-	origin := rpc.Peer{Role: rpc.Role(request.Origin.GetRole()), Name: strings.Clone(request.Origin.GetName()), IsMember: request.Origin.GetIsMember()}
-	key := s.receiptSecret.DeriveKey(origin)
-	authenticator := key.ComputeAuthenticator(receipt.HashPut(request))
-	if !hmac.Equal(authenticator, request.Origin.GetAuthenticator()) {
-		reply(nil, errcode.New(errcode.PermissionDenied, "forwarded put has no authenticator of %.64q for this incarnation of server %q", origin.Name, s.config.Name))
+	p.origin = rpc.Peer{Role: rpc.Role(request.Origin.GetRole()), Name: strings.Clone(request.Origin.GetName()), IsMember: request.Origin.GetIsMember()}
+	if p.receipt, p.isForwarded = s.receiptSecret.VerifyPut(p.origin, request); !p.isForwarded {
+		p.call.Reply(nil, errcode.New(errcode.PermissionDenied, "forwarded put has no authenticator of %.64q for this incarnation of server %q", p.origin.Name, s.config.Name))
 		return
 	}
 	request = receipt.CopyPut(request)
-	replyWithReceipt := func(_ *wire.PutResponse, err error) {
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		reply(&wire.PutResponse{Receipt: key.ComputeReceipt(authenticator)}, nil)
-	}
-	if origin.Role != rpc.RoleClient {
-		s.acceptPut(origin, request, replyWithReceipt)
+	if p.origin.Role != rpc.RoleClient {
+		p.checkPlacement(request)
 		return
 	}
-	switch decide, err := s.gate.CheckRequest(origin, wire.Put.Name(), request); {
+	switch decide, err := s.gate.CheckRequest(p.origin, wire.Put.Name(), request); {
 	case err != nil:
-		reply(nil, err)
+		p.call.Reply(nil, err)
 	case decide == nil:
-		s.acceptPut(origin, request, replyWithReceipt)
+		p.checkPlacement(request)
 	default:
-		s.deferPut(request, reply, func(ctx context.Context, request *wire.PutRequest) {
-			if err := decide(ctx); err != nil {
-				reply(nil, err)
-				return
-			}
-			s.acceptPut(origin, request, replyWithReceipt)
-		})
+		p.waitForMeta(request, decide)
 	}
 }

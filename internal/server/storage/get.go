@@ -16,19 +16,17 @@ const (
 	maxFragmentSize = format.FragmentBlocks * format.SealedBlockSize
 	// maxReadBytes bounds the buffers of the gets that read from the disk. Further gets wait.
 	maxReadBytes = 64 << 20
-	// maxInlineBlocks bounds the time for which a get delays the later requests of its connection.
-	maxInlineBlocks = 16
 )
 
 // handleGet serves whatever the store has, whether or not this server serves the group. It runs on the
-// connection's reader, which answers only small gets whose blocks are in memory.
-func (s *Server) handleGet(caller rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
+// connection's executor, which answers only small gets whose blocks are in memory.
+func (s *Server) handleGet(call rpc.Call[wire.GetResponse], request *wire.GetRequest) {
 	var blockCount uint64
 	for _, encoded := range request.Ranges {
 		blockCount += uint64(encoded.BlockCount)
 	}
 	if blockCount == 0 || blockCount > format.FragmentBlocks {
-		reply(nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks))
+		call.Reply(nil, errcode.New(errcode.InvalidArgument, "get names %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks))
 		return
 	}
 	size := int(blockCount) * format.SealedBlockSize
@@ -36,27 +34,27 @@ func (s *Server) handleGet(caller rpc.Peer, request *wire.GetRequest, reply func
 		response := getResponseBuffer(size)
 		defer responseBuffers.Put(response)
 		if readRanges(current, request.Ranges, response.SealedBlocks, s.readCached) == nil {
-			reply(response, nil)
+			call.Reply(response, nil)
 			return
 		}
 	}
-	s.tasks.Go(func() {
+	call.RunTask(func() {
 		current, err := s.getAssignment(s.ctx)
 		if err == nil {
 			err = s.readBytes.Acquire(s.ctx, int64(size))
 		}
 		if err != nil {
-			reply(nil, err)
+			call.Reply(nil, err)
 			return
 		}
 		defer s.readBytes.Release(int64(size))
 		response := getResponseBuffer(size)
 		defer responseBuffers.Put(response)
 		read := s.readStored
-		if caller.Role == rpc.RoleStorage {
+		if call.GetCaller().Role == rpc.RoleStorage {
 			read = s.readForPeer
 		}
-		reply(response, readRanges(current, request.Ranges, response.SealedBlocks, read))
+		call.Reply(response, readRanges(current, request.Ranges, response.SealedBlocks, read))
 	})
 }
 

@@ -74,19 +74,23 @@ func TestPutIsCheckedAgainstNewestMap(t *testing.T) {
 	})
 }
 
-func TestDeferredPutCopiesBorrowedRequest(t *testing.T) {
+func TestDeferredPutKeepsItsBytesWhileOthersArrive(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
-		put, server := c.newPut(c.createFile(0), 0, 2), c.servers["s0"]
+		file, server := c.createFile(0), c.servers["s0"]
+		put := c.newPut(file, 0, 2)
+		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
 		older := *server.assignment.Load()
 		older.PlacementMap = proto.CloneOf(older.PlacementMap)
 		older.Epoch--
 		server.assignment.Store(&older)
 
-		borrowed, result := proto.CloneOf(put), make(chan error, 1)
-		require.NoError(c, server.heartbeats.lock.Acquire(c.newContext(), 1))
-		server.handlePut(rpc.Peer{}, borrowed, func(_ *wire.PutResponse, err error) { result <- err })
-		clear(borrowed.SealedBlocks)
-		clear(borrowed.Range.WriteId)
+		result := make(chan error, 1)
+		wire.Put.Start(c.pool, "s0:1", put, 0, func(_ *wire.PutResponse, err error) { result <- err })
+		for range 20 { // These reuse whatever buffer is released.
+			other := c.newPut(file, 0, 2)
+			other.PlacementEpoch = older.Epoch
+			c.putOn(other, "s0")
+		}
 		require.Empty(c, result)
 		server.heartbeats.lock.Release(1)
 		require.NoError(c, <-result)

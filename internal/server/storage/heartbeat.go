@@ -46,7 +46,9 @@ func (s *Server) refreshAssignment(ctx context.Context) error {
 func (s *Server) publishClusterID() {
 	clusterID := s.store.GetClusterID()
 	s.pool.SetClusterID(clusterID)
-	s.forwardPool.SetClusterID(clusterID)
+	for _, pool := range s.forwardPools {
+		pool.SetClusterID(clusterID)
+	}
 	s.rpcServer.SetClusterID(clusterID)
 }
 

@@ -2,9 +2,7 @@ package storage
 
 import (
 	"context"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
+	"crypto/sha256"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -13,64 +11,92 @@ import (
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
 
-// maxDeferredBytes bounds the puts that wait for the metadata servers.
-const maxDeferredBytes = 64 << 20
+const (
+	// maxDeferredBytes bounds the puts that wait for the metadata servers.
+	maxDeferredBytes = 64 << 20
+	// maxInlineBlocks bounds the time for which a put or a get delays the other requests of its executor.
+	maxInlineBlocks = 16
+)
 
-// handlePut borrows request on the connection's reader, and the store replies from its log's goroutine.
-func (s *Server) handlePut(caller rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
-	if caller.Role == rpc.RoleStorage {
-		s.acceptForwardedPut(request, reply)
+// putCall is a put that awaits its reply. It runs on its connection's executor, and moves to a worker before any
+// step that can block. Its request is borrowed, and so is passed from step to step.
+type putCall struct {
+	server *Server
+	call   rpc.Call[wire.PutResponse]
+	// origin is the client on whose authority the put is made.
+	origin     rpc.Peer
+	isOnWorker bool
+	// receipt is set for a put that another storage server has forwarded.
+	receipt     [sha256.Size]byte
+	isForwarded bool
+	// copies is set for a put that this server forwards.
+	copies   *copyCollector
+	response wire.PutResponse
+}
+
+func (s *Server) handlePut(call rpc.Call[wire.PutResponse], request *wire.PutRequest) {
+	p := &putCall{server: s, call: call, origin: call.GetCaller()}
+	if len(request.SealedBlocks) > maxInlineBlocks*format.SealedBlockSize {
+		p.runOnWorker(func() { p.start(request) })
 	} else {
-		s.acceptPut(caller, request, reply)
+		p.start(request)
 	}
 }
 
-// acceptPut borrows a request that caller is authorized to make.
-func (s *Server) acceptPut(caller rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
+func (p *putCall) runOnWorker(resume func()) {
+	p.isOnWorker = true
+	p.call.RunTask(resume)
+}
+
+func (p *putCall) start(request *wire.PutRequest) {
+	if p.origin.Role == rpc.RoleStorage {
+		p.authorizeForwarded(request)
+	} else {
+		p.checkPlacement(request)
+	}
+}
+
+// checkPlacement takes a request that p.origin is authorized to make.
+func (p *putCall) checkPlacement(request *wire.PutRequest) {
+	s := p.server
 	if err := validatePut(request); err != nil {
-		reply(nil, err)
+		p.call.Reply(nil, err)
 		return
 	}
 	if current := s.assignment.Load(); current != nil && request.PlacementEpoch <= current.Epoch {
-		s.replicatePut(current, caller, request, reply)
+		p.replicate(current, request)
 		return
 	}
-	s.deferPut(request, reply, func(ctx context.Context, request *wire.PutRequest) {
+	p.waitForMeta(request, func(ctx context.Context) error {
 		err := s.refreshAssignment(ctx)
 		switch current := s.assignment.Load(); {
 		case current != nil && request.PlacementEpoch <= current.Epoch:
-			s.replicatePut(current, caller, request, reply)
+			return nil
 		case err != nil:
-			reply(nil, err)
+			return err
 		default:
-			reply(nil, errcode.New(errcode.StalePlacement, "put has placement_epoch %d, but the newest map has %d", request.PlacementEpoch, current.Epoch))
+			return errcode.New(errcode.StalePlacement, "put has placement_epoch %d, but the newest map has %d", request.PlacementEpoch, current.Epoch)
 		}
 	})
 }
 
-// deferPut runs resume in the background on a copy of request, or else replies with Overloaded.
-func (s *Server) deferPut(request *wire.PutRequest, reply func(*wire.PutResponse, error), resume func(context.Context, *wire.PutRequest)) {
-	size := int64(len(request.SealedBlocks))
+// waitForMeta runs wait on a worker and then continues with checkPlacement, or else replies with Overloaded.
+func (p *putCall) waitForMeta(request *wire.PutRequest, wait func(context.Context) error) {
+	s, size := p.server, int64(len(request.SealedBlocks))
 	if !s.deferredBytes.TryAcquire(size) {
-		reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map or access rights", maxDeferredBytes))
+		p.call.Reply(nil, errcode.New(errcode.Overloaded, "%d bytes of puts already wait for the placement map or access rights", maxDeferredBytes))
 		return
 	}
-	request = clonePut(request)
-	s.tasks.Go(func() {
-		defer s.deferredBytes.Release(size)
+	p.runOnWorker(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, s.config.CallTimeout)
 		defer cancel()
-		resume(ctx, request)
+		err := wait(ctx)
+		if s.deferredBytes.Release(size); err != nil {
+			p.call.Reply(nil, err)
+		} else {
+			p.checkPlacement(request)
+		}
 	})
-}
-
-// clonePut also copies the strings, which in a borrowed request alias the connection's buffer.
-func clonePut(request *wire.PutRequest) *wire.PutRequest {
-	request = proto.CloneOf(request)
-	for _, forward := range request.Forwards {
-		forward.Server = strings.Clone(forward.Server)
-	}
-	return request
 }
 
 func validatePut(request *wire.PutRequest) error {
@@ -90,27 +116,72 @@ func validatePut(request *wire.PutRequest) error {
 	return nil
 }
 
-// storePut replies once the blocks are durable, if this server serves their group.
-func (s *Server) storePut(current *assignment, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
+// replicate stores the put, and forwards it to the servers that it names.
+func (p *putCall) replicate(current *assignment, request *wire.PutRequest) {
+	s := p.server
 	r, err := current.parseRange(request.Range)
-	if err == nil {
-		_, err = current.findShard(r.File) // No shard would ever release the blocks.
-	}
-	if err == nil && current.roles[r.Group] != roleServing {
-		err = errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
-	}
-	if err == nil && !request.UseReserve && s.repairPriority.isActive() {
-		err = errcode.New(errcode.Overloaded, "storage server %q gives its free space to missing copies first", s.config.Name)
-	}
 	if err != nil {
-		reply(nil, err)
+		p.call.Reply(nil, err)
 		return
+	}
+	peers, err := current.resolveForwards(r.Group, request.Forwards)
+	if err != nil {
+		p.call.Reply(nil, err)
+		return
+	}
+	if len(request.Forwards) > 0 {
+		p.copies = newCopyCollector(p, len(request.Forwards))
 	}
 	id := request.Operation
 	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
 	s.activePuts.Add(1)
-	s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, func(err error) {
-		s.activePuts.Add(-1)
-		reply(&wire.PutResponse{Incarnation: s.incarnation}, s.convertShortage(err))
-	})
+	if err := s.admitPut(current, r, request.UseReserve); err != nil {
+		p.finishLocalCopy(err)
+	} else if p.isOnWorker || !s.store.TryPut(r, operation, request.SealedBlocks, request.UseReserve, p.finishLocalCopy) {
+		waitForStore := func() {
+			// A put that waits for the store is not answered, so the limits on unanswered requests bound these waits.
+			p.copies.setHeld(true)
+			defer p.copies.setHeld(false)
+			p.forward(current, peers, request)
+			s.store.Put(r, operation, request.SealedBlocks, request.UseReserve, p.finishLocalCopy)
+		}
+		if p.isOnWorker {
+			waitForStore()
+		} else {
+			p.runOnWorker(waitForStore)
+		}
+		return
+	}
+	p.forward(current, peers, request)
+}
+
+// admitPut fails unless this server takes new blocks of r.
+func (s *Server) admitPut(current *assignment, r fragment.Range, useReserve bool) error {
+	if _, err := current.findShard(r.File); err != nil { // No shard would ever release the blocks.
+		return err
+	}
+	if current.roles[r.Group] != roleServing {
+		return errcode.New(errcode.StalePlacement, "server %q does not serve group %d at placement epoch %d", s.config.Name, r.Group, current.Epoch)
+	}
+	if !useReserve && s.repairPriority.isActive() {
+		return errcode.New(errcode.Overloaded, "storage server %q gives its free space to missing copies first", s.config.Name)
+	}
+	return nil
+}
+
+func (p *putCall) finishLocalCopy(err error) {
+	s := p.server
+	if s.activePuts.Add(-1); err != nil {
+		err = s.convertShortage(err)
+	}
+	switch {
+	case p.copies != nil:
+		p.copies.recordLocalResult(err)
+	case p.isForwarded:
+		p.response.Receipt = p.receipt[:]
+		p.call.Reply(&p.response, err)
+	default:
+		p.response.Incarnation = s.incarnation
+		p.call.Reply(&p.response, err)
+	}
 }

@@ -36,6 +36,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -57,8 +58,10 @@ type Server struct {
 	meta      *metaclient.Client
 	address   string
 	gate      *access.Gate
-	// forwardPool keeps forwarded puts from delaying the reads of repair.
-	forwardPool *rpc.Pool
+	// executors run the puts and gets, and the callbacks of the drives' logs.
+	executors []*executor.Executor
+	// forwardPools has one pool on each executor, for a share of the peers. They keep forwarded puts from delaying repair.
+	forwardPools []*rpc.Pool
 	// incarnation and receiptSecret are random, and last as long as the process.
 	incarnation   uint64
 	receiptSecret receipt.Secret
@@ -109,21 +112,27 @@ func Start(config Config) (*Server, error) {
 	}
 	config.setDefaults()
 	groups := &groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval}
-	store, err := drive.Open(config.getDriveOptions(groups.markUnreconciled))
+	executors := make([]*executor.Executor, executor.GetDefaultCount())
+	for index := range executors {
+		executors[index] = executor.New()
+	}
+	store, err := drive.Open(config.getDriveOptions(executors, groups.markUnreconciled))
 	if err != nil {
+		closeExecutors(executors)
 		return nil, err
 	}
 	config.FS = store.GetFS()
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
+		defer closeExecutors(executors)
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.ListenAddress, err), store.Close())
 	}
 	s := &Server{
 		config:         config,
 		store:          store,
-		rpcServer:      rpc.NewServer(config.Logger),
+		rpcServer:      rpc.NewServer(config.Logger, executors...),
 		pool:           rpc.NewPool(config.Network),
-		forwardPool:    rpc.NewPool(config.Network),
+		executors:      executors,
 		incarnation:    max(rand.Uint64(), 1),
 		receiptSecret:  receipt.NewSecret(),
 		address:        cmp.Or(config.AdvertiseAddress, listener.Address()),
@@ -142,19 +151,25 @@ func Start(config Config) (*Server, error) {
 		recoveryNumberLock: semaphore.NewWeighted(1),
 		metaNamesByDrive:   map[string]string{},
 	}
+	for index, e := range executors {
+		s.forwardPools = append(s.forwardPools, rpc.NewPool(config.Network))
+		s.forwardPools[index].SetExecutor(e)
+		s.forwardPools[index].EnableBatching(rpc.RoleStorage)
+	}
+	var connectionCount atomic.Uint32 // Peers bring most of the puts, so their connections are spread too.
+	s.rpcServer.SetExecutorSelector(func(rpc.Peer) *executor.Executor { return executors[connectionCount.Add(1)%uint32(len(executors))] })
 	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.forwardPool.EnableBatching(rpc.RoleStorage)
 	s.closeOnce = sync.OnceValue(s.close)
 
 	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
 	s.gate.LoadRevocations(config.FS, store.ListDirectories)
 	s.tasks.Go(func() { s.gate.Run(s.ctx) })
 	wire.RefreshStorageAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
-	wire.Put.HandleBorrowed(s.rpcServer, s.handlePut)
+	wire.Put.HandleBorrowedCall(s.rpcServer, s.handlePut)
 	wire.GetReceiptKey.HandleInline(s.rpcServer, s.handleGetReceiptKey)
-	wire.Get.HandleInline(s.rpcServer, s.handleGet)
+	wire.Get.HandleCall(s.rpcServer, s.handleGet)
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.OfferBlocks.Handle(s.rpcServer, s.handleOfferBlocks)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
@@ -262,8 +277,17 @@ func (s *Server) close() error {
 	s.rpcServer.Close()
 	s.tasks.Wait()
 	s.pool.Close()
-	s.forwardPool.Close()
+	for _, pool := range s.forwardPools {
+		pool.Close()
+	}
+	defer closeExecutors(s.executors)
 	return s.store.Close()
+}
+
+func closeExecutors(executors []*executor.Executor) {
+	for _, e := range executors {
+		e.Close()
+	}
 }
 
 // readAccess is the access.Source. It answers only once the metadata servers are known to be those of

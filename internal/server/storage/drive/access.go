@@ -15,17 +15,31 @@ import (
 
 // Put stores blocks on the primary drive of their group.
 func (s *Set) Put(r fragment.Range, operation fragment.Operation, sealedBlocks []byte, useReserve bool, done func(error)) {
-	primary := s.getHolders(r.Group).getPrimary()
-	if primary == nil {
-		done(errcode.New(errcode.StalePlacement, "server %q does not hold group %d", s.options.ServerName, r.Group))
-		return
+	if primary, done := s.preparePut(r.Group, done); primary != nil {
+		primary.Put(r, operation, sealedBlocks, useReserve, done)
 	}
-	primary.Put(r, operation, sealedBlocks, useReserve, func(err error) {
-		if err == nil && s.getHolders(r.Group).getPrimary() != primary && !s.retainHolder(primary) {
-			err = errcode.New(errcode.Unavailable, "the drive of group %d failed during the put", r.Group)
+}
+
+// TryPut is like Put, but does nothing and returns false if that would block.
+func (s *Set) TryPut(r fragment.Range, operation fragment.Operation, sealedBlocks []byte, useReserve bool, done func(error)) bool {
+	primary, done := s.preparePut(r.Group, done)
+	return primary == nil || primary.TryPut(r, operation, sealedBlocks, useReserve, done)
+}
+
+// preparePut returns the primary store of group and the callback to give it, or else fails the put.
+func (s *Set) preparePut(group uint32, done func(error)) (*fragment.Store, func(error)) {
+	before := s.layout.Load()
+	primary := (*before)[group].getPrimary()
+	if primary == nil {
+		done(errcode.New(errcode.StalePlacement, "server %q does not hold group %d", s.options.ServerName, group))
+		return nil, nil
+	}
+	return primary, func(err error) {
+		if err == nil && s.layout.Load() != before && s.getHolders(group).getPrimary() != primary && !s.retainHolder(primary) {
+			err = errcode.New(errcode.Unavailable, "the drive of group %d failed during the put", group)
 		}
 		done(err)
-	})
+	}
 }
 
 // TryRead is like Read, but returns false instead of waiting for a disk or failing.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -52,6 +53,9 @@ func (o *Options) openDirectory(directory string) (store *fragment.Store, owner 
 	}
 	options := o.Store
 	options.Directory = options.FS.PathJoin(directory, fragmentDirectoryName)
+	if len(o.Executors) > 0 {
+		options.Executor = o.Executors[slices.Index(o.Directories, directory)%len(o.Executors)]
+	}
 	store, err = fragment.Open(options)
 	if err != nil {
 		return nil, identity{}, err

@@ -24,19 +24,22 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
 
-// Options configures a Set. All fields are required.
+// Options configures a Set. All fields but Executors are required.
 type Options struct {
 	ServerName string
 	// Directories has one directory on each drive.
 	Directories []string
 	// Store configures the stores, which share its CapacityBytes and CacheBytes equally. It needs FS and Logger.
 	Store fragment.Options
+	// Executors, if any, share the drives. See fragment.Options.Executor.
+	Executors []*executor.Executor
 	// Timeout is the age of an unfinished put at which its drive counts as hung.
 	Timeout time.Duration
 	// OnChange receives the groups that may have lost fragments or regained deleted ones. It must not call the Set.

@@ -24,6 +24,7 @@ func (s *Store) recoverState() (err error) {
 		Directory:        s.getPath("log"),
 		SegmentSize:      s.options.SegmentSize,
 		MaxSpareSegments: min(maxSpareBytes/s.options.SegmentSize, 64),
+		Executor:         s.options.Executor,
 		MinSegment:       s.applied.Segment + 1,
 	})
 	if err != nil {

@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
@@ -51,6 +52,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
+	// Executor, if set, starts the writes of the log and runs the callbacks of puts. It must outlast the store.
+	Executor *executor.Executor
 	// WallClock supplies the times that are stored on disk. The default is time.Now.
 	WallClock func() time.Time
 	// CapacityBytes limits the store's disk use. The default is the size of the file system.
