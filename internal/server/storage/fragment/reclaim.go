@@ -67,7 +67,8 @@ type reclaimPolicy struct {
 	roundBytes       int64
 	usesReserveFiles bool // for the copies
 	keepsSpares      bool
-	// spareAgeLimit is maxSpareAge if a segment takes several rounds to fill, and otherwise 0.
+	// maxSpareCount and spareAgeLimit select the spares that outlast the round's copying.
+	maxSpareCount int
 	spareAgeLimit time.Duration
 }
 
@@ -119,9 +120,9 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	if compactionErr != nil && !disk.LacksSpace(compactionErr) {
 		return false, compactionErr
 	}
-	// Spares that neither the puts of a whole round nor its copies have used are surplus, and they hold
-	// deleted blocks. A segment that takes several rounds to fill may still need one as its successor.
-	if err := s.log.TrimSpares(maxRetainedSpares, policy.spareAgeLimit); err != nil {
+	// Spares that neither the puts of a whole interval nor its copies have used are surplus, and they hold
+	// deleted blocks. A segment that takes several intervals to fill may still need one as its successor.
+	if err := s.log.TrimSpares(policy.maxSpareCount, policy.spareAgeLimit); err != nil {
 		return false, err
 	}
 	if err := s.removeGarbage(ctx); err != nil {
@@ -154,8 +155,12 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	// Garbage takes at most half of the headroom, and none that the largest put needs.
 	policy.toleratedBytes = max(min(toleratedBytes, (space.getHeadroom(usedBytes)-maxRecordSize)/2), 0)
 	policy.keepsSpares = space.canAllocate(0, false) && s.reclaimer.recentBytes >= int64(s.options.SegmentSize/idleDivisor)
-	if policy.keepsSpares && s.reclaimer.estimatePutBytes(s.reclaimer.interval) < maxRetainedSpares*int64(s.options.SegmentSize) {
-		policy.spareAgeLimit = maxSpareAge
+	switch {
+	case !policy.keepsSpares:
+	case s.reclaimer.estimatePutBytes(s.reclaimer.interval) < maxRetainedSpares*int64(s.options.SegmentSize):
+		policy.maxSpareCount, policy.spareAgeLimit = maxRetainedSpares, maxSpareAge
+	default: // A round that has reached roundBytes is followed by another at once.
+		policy.maxSpareCount, policy.spareAgeLimit = math.MaxInt, s.reclaimer.interval
 	}
 	return policy
 }

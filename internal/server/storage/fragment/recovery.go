@@ -23,7 +23,7 @@ func (s *Store) recoverState() (err error) {
 		FS:               s.options.FS,
 		Directory:        s.getPath("log"),
 		SegmentSize:      s.options.SegmentSize,
-		MaxSpareSegments: min(maxSpareBytes/s.options.SegmentSize, 64),
+		MaxSpareSegments: int(min(maxSpareBytes/int64(s.options.SegmentSize), 256)),
 		Executor:         s.options.Executor,
 		MinSegment:       s.applied.Segment + 1,
 	})

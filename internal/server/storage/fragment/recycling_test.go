@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,5 +74,29 @@ func TestRetainedSparesAreErasedWithinOneMinute(t *testing.T) {
 		putForSeconds(20)
 		require.False(t, isOnDisk(t, s, newRange(1, 49, 1)), "the recycled segment holds a truncated block")
 		require.False(t, isOnDisk(t, s, newRange(2, 49, 1)), "the spare holds a truncated block")
+	})
+}
+
+// The puts of one round exceed the live data, as in a benchmark at its peak. Its copies take several short rounds.
+func TestHeavyLoadRecyclesSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockCount, putsPerSecond, warmupSeconds, totalSeconds = 1000, 200, 40, 80
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 96 << 10 })
+		random, versions, recycledCount := rand.New(rand.NewPCG(1, 0)), map[int]Range{}, 0
+		for id := range totalSeconds * putsPerSecond {
+			block := random.IntN(blockCount)
+			mustPut(t, s, newRange(id, 0, 1))
+			if previous, found := versions[block]; found {
+				mustApply(t, s, Delete, previous)
+			}
+			versions[block] = newRange(id, 0, 1)
+			if segments := s.log.ListSegments(); id >= warmupSeconds*putsPerSecond && segments[len(segments)-1].Recycled {
+				recycledCount++
+			}
+			time.Sleep(time.Second / putsPerSecond)
+		}
+		recycledFraction := float64(recycledCount) / ((totalSeconds - warmupSeconds) * putsPerSecond)
+		t.Logf("%.2f of the puts overwrote a recycled file", recycledFraction)
+		require.Greater(t, recycledFraction, 0.85)
 	})
 }

@@ -44,7 +44,7 @@ const (
 	DefaultCacheBytes    = 512 << 20
 	defaultMaxGarbageAge = 7 * 24 * time.Hour
 	defaultScrubInterval = 14 * 24 * time.Hour
-	maxSpareBytes        = 1 << 30
+	maxSpareBytes        = 4 << 30
 )
 
 // Options configures a Store. Only FS and Directory are required.
