@@ -48,6 +48,13 @@ for safeguard in APPEND_CHECK SNAPSHOT_CHECK ADOPTION; do
   check_model data_has_key "WITHOUT_$safeguard"
 done
 
+model=$model_directory/resume.pml
+check_model none
+check_model none PEERS=4 STORAGE=1
+for safeguard in COUNTER REJOIN_BEFORE_STOP SINGLE_USE RELAYED_CLAIM PEER_WITNESSES STORAGE_WITNESSES EXPECTED_VALUE VOLATILE_VALUES; do
+  check_model resumed_disk_is_current "WITHOUT_$safeguard"
+done
+
 model=$model_directory/rejoin.pml
 one_restart=(MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=1)
 five_servers=(SERVERS=5 "${one_restart[@]}" RESTARTABLE=2 CANDIDATES=4)
@@ -58,6 +65,7 @@ check_model none "${one_restart[@]}"
 check_model none MAX_TERM=2 MAX_ENTRY=2 MAX_RESTARTS=1
 check_model none "${five_servers[@]}"
 check_model none "${two_candidates[@]}"
+check_model none RESUMING MAX_TERM=3 MAX_ENTRY=1 MAX_RESTARTS=2
 
 check_model leader_completeness WITHOUT_FULL_SURVEY "${five_servers[@]}"
 check_model match_is_true WITHOUT_REJOIN MAX_TERM=1 MAX_ENTRY=1
@@ -95,6 +103,7 @@ check_model leader_completeness WITHOUT_FOLLOWER_REPORTS "${recovery_of_entries[
 check_model one_leader_per_term WITHOUT_RECOVERY_TERM "${recovery_of_terms[@]}"
 
 if [[ ${1:-} == full ]]; then
+  check_model none RESUMING "${two_rollbacks[@]}"
   check_model one_leader_per_term WITHOUT_COMMITTED_MOVE "${removal[@]}"
   check_model none "${removal[@]}"
   check_model none "${move[@]}" MAX_RESTARTS=1 MAX_TERM=2 MAX_ENTRY=3 RESTARTABLE=4 SURVEYORS=4 CANDIDATES=12
@@ -105,4 +114,6 @@ if [[ ${1:-} == full ]]; then
   check_model none "${two_rollbacks[@]}"
   check_model none MAX_TERM=3 MAX_ENTRY=2 MAX_RESTARTS=2
   check_model none SERVERS=5 MAX_TERM=2 MAX_ENTRY=1 RESTARTABLE=3 CANDIDATES=4
+  model=$model_directory/resume.pml
+  check_model none MAX_INCARNATION=4
 fi

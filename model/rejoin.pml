@@ -9,6 +9,9 @@
  *            the start of the survey and its report. The server moves above the highest term and
  *            takes the highest position as the floor for any candidate that it votes for.
  *
+ * With RESUMING, a server that has lost no synced data may also vote at once, without a floor. resume.pml
+ * checks how it proves that.
+ *
  * With TARGETS, the group moves from the servers FOUNDERS to those. Its assignment has three versions:
  * before, during and after the move. Servers learn of them late, and forget them with their disks. An
  * entry carries the version that its leader knew, and the voters, which take effect when it is appended.
@@ -331,6 +334,14 @@ inline finish_survey() {
   reset_survey(server)
 }
 
+inline resume() {
+  if
+  :: role[server] == REJOINING -> raise_term(term[server] + (term[server] <= MAX_TERM)); leave_rejoin()
+  :: else
+  fi;
+  vote_floor[server] = 0
+}
+
 #ifdef WITHOUT_NEW_BARRIER
 #define IS_BARRIER(entry) HAS(committed, entry)
 #else
@@ -448,6 +459,9 @@ proctype metadata_server(byte server) {
   STEP(SURVEYING && SURVEY_COMPLETE && MAY_FINISH_SURVEY, finish_survey())
 #ifdef LOST
   STEP(SURVEYING && SURVEY_COMPLETE && NEEDS_COPY, copy_log())
+#endif
+#ifdef RESUMING
+  STEP((role[server] == REJOINING || vote_floor[server] != 0) && !HAS(stale, server), resume())
 #endif
   STEP(MAY_RESTART, restart())
   FOR_EACH(PEER_STEPS)
