@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ func newClusterCommand(app *application) *cobra.Command {
 	return newParentCommand("cluster", "Set up a cluster on several machines, and change its servers",
 		newClusterInitCommand(), newIssueCommand(), newClusterJoinCommand(), newAddStorageCommand(), newRemoveStorageCommand(app), newAddOperatorCommand(),
 		newAddMetaCommand(app), newRemoveMetaCommand(app), newMoveShardCommand(app), newResizeCommand(app),
-		newReplaceMetaCommand(app), newForceRejoinCommand(app), newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
+		newReplaceMetaCommand(app), newResumeCommand(app), newForceRejoinCommand(app), newRenewCommand(app), newRevokeServerCommand(app), newRevokeAdministratorCommand(app))
 }
 
 func addLayoutFlags(command *cobra.Command, layout *deployment.Layout) {
@@ -143,13 +144,46 @@ old server must never run again. A replacement at the same address needs no comm
 	}
 }
 
+func newResumeCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume",
+		Short: "Resume service after a power cut, while a minority of the metadata servers stays down",
+		Long: `After a power cut nothing proves that a metadata server's disk is current, so each waits for all the
+others. Resume attests that no running one has a disk that was restored from a backup or an image. A
+majority then suffices. If the attestation is false, acknowledged changes can be lost without any error.
+It is refused if another server knows of later writes. A majority of the storage servers must run.`,
+		Example: "  blindfs cluster resume --yes",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, clientConfig, err := app.loadClientConfig()
+			if err != nil {
+				return err
+			}
+			if err := confirmDestruction(command, "losing acknowledged changes if a running metadata server's disk was restored", "yes"); err != nil {
+				return err
+			}
+			pool := rpc.NewPool(clientConfig.Network)
+			defer pool.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
+			defer cancel()
+			names, err := deployment.Resume(ctx, pool, app.recordEffect, clientConfig.MetaAddresses)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "service runs on %s\n", strings.Join(names, ", "))
+			}
+			return err
+		},
+	}
+	addConfirmationFlag(command)
+	return command
+}
+
 func newForceRejoinCommand(app *application) *cobra.Command {
 	var request wire.ForceRejoinRequest
 	var lostShards []uint
 	command := &cobra.Command{
 		Use:   "force-rejoin --lost NODE_ID,... HOST:PORT...",
 		Short: "Make metadata servers stop waiting for others whose data is lost for good",
-		Long: `After all metadata servers have restarted, each waits for all the others before it votes. Force-rejoin
+		Long: `If 'blindfs cluster resume' cannot, because a majority or its disks are lost, force-rejoin
 makes the servers at the given addresses go on without the lost ones. Changes that only the lost
 servers had stored are lost. Give the address of every metadata server that runs. If a majority is
 lost, first start its replacements on empty data directories, and give their addresses too. A majority

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,13 +22,16 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/process"
 )
 
 const (
 	processLockName = "process.lock"
-	startTimeout    = 2 * time.Minute
-	stopTimeout     = 15 * time.Second
-	pollInterval    = 10 * time.Millisecond
+	// runtimeDirectoryName has what the nodes would lose in a reboot.
+	runtimeDirectoryName = "run"
+	startTimeout         = 2 * time.Minute
+	stopTimeout          = 15 * time.Second
+	pollInterval         = 10 * time.Millisecond
 )
 
 // IsRunning reports whether the node has a process, which may be paused.
@@ -228,7 +232,8 @@ func (c *Cluster) startProcess(node *Node) error {
 	defer log.Close()
 	command := exec.Command(c.options.Executable, node.Role, "--config", c.getNodePath(node.ID, deployment.ServerConfigName))
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = c.options.Directory, log, log, []*os.File{lock}
-	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount(node))}, os.Environ(), c.options.Environment)
+	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", c.getThreadCount(node))}, os.Environ(),
+		[]string{process.RuntimeDirectoryVariable + "=" + filepath.Join(c.options.Directory, runtimeDirectoryName)}, c.options.Environment)
 	command.SysProcAttr = getProcessAttributes(c.options.Attached)
 	if c.options.Attached {
 		command.Args = append(command.Args, "--exit-on-stdin-close")

@@ -1327,9 +1327,11 @@ func (x *SnapshotChunkResponse) GetKeepsOrder() bool {
 }
 
 type SurveyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Topology      *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sender   *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Topology *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The request is also an IncarnationClaim with this lineage.
+	Lineage       []uint64 `protobuf:"fixed64,3,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1380,13 @@ func (x *SurveyRequest) GetTopology() *Topology {
 	return nil
 }
 
+func (x *SurveyRequest) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type SurveyResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1392,8 +1401,10 @@ type SurveyResponse struct {
 	SettingsDigest uint64 `protobuf:"fixed64,32,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
 	// After a restart, the server either knows the topology of this version or counts as empty.
 	RecordedVersion uint64 `protobuf:"varint,33,opt,name=recorded_version,json=recordedVersion,proto3" json:"recorded_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// WitnessRecord.value after the request's claim.
+	WitnessValue  uint64 `protobuf:"fixed64,34,opt,name=witness_value,json=witnessValue,proto3" json:"witness_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -1489,6 +1500,13 @@ func (x *SurveyResponse) GetRecordedVersion() uint64 {
 	return 0
 }
 
+func (x *SurveyResponse) GetWitnessValue() uint64 {
+	if x != nil {
+		return x.WitnessValue
+	}
+	return 0
+}
+
 // GroupReport is what a restarted server needs to know about a peer's replica.
 type GroupReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1500,7 +1518,10 @@ type GroupReport struct {
 	// The server started on an empty disk and the replica has not caught up.
 	Empty bool `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
 	// The voters of the log's last GroupConfiguration, if it has one.
-	Voters        []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The replica has rejoined, or its server and the storage witnesses have found its disk current.
+	Current       bool `protobuf:"varint,21,opt,name=current,proto3" json:"current,omitempty"`
+	FollowsLeader bool `protobuf:"varint,22,opt,name=follows_leader,json=followsLeader,proto3" json:"follows_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,19 +1605,320 @@ func (x *GroupReport) GetVoters() []string {
 	return nil
 }
 
+func (x *GroupReport) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *GroupReport) GetFollowsLeader() bool {
+	if x != nil {
+		return x.FollowsLeader
+	}
+	return false
+}
+
+// ContinuityFile is what a metadata server's disk says of its own history.
+type ContinuityFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last incarnations that have started on this disk, the oldest first.
+	Lineage []uint64 `protobuf:"fixed64,1,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// Random, drawn at each write of the file, and that of the write before it by the same incarnation.
+	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	PreviousToken uint64 `protobuf:"fixed64,3,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
+	// The replicas that it assigns to the server have rejoined. It is absent if the disk may be old.
+	Topology *Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The addresses of the storage witnesses.
+	Witnesses []string `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The last incarnation stopped cleanly, with its log at final_log_position.
+	Stopped          bool   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	FinalLogPosition uint64 `protobuf:"varint,7,opt,name=final_log_position,json=finalLogPosition,proto3" json:"final_log_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ContinuityFile) Reset() {
+	*x = ContinuityFile{}
+	mi := &file_consensus_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinuityFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinuityFile) ProtoMessage() {}
+
+func (x *ContinuityFile) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinuityFile.ProtoReflect.Descriptor instead.
+func (*ContinuityFile) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ContinuityFile) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *ContinuityFile) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ContinuityFile) GetPreviousToken() uint64 {
+	if x != nil {
+		return x.PreviousToken
+	}
+	return 0
+}
+
+func (x *ContinuityFile) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *ContinuityFile) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *ContinuityFile) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *ContinuityFile) GetFinalLogPosition() uint64 {
+	if x != nil {
+		return x.FinalLogPosition
+	}
+	return 0
+}
+
+// IncarnationClaim tells a witness which incarnation of a metadata server runs.
+type IncarnationClaim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in ContinuityFile. The last one runs.
+	Lineage []uint64 `protobuf:"fixed64,3,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// Only from an incarnation that has rejoined: a further value that it replaces, and the end of its log.
+	ExpectedValue uint64 `protobuf:"fixed64,4,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
+	LogPosition   uint64 `protobuf:"varint,5,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncarnationClaim) Reset() {
+	*x = IncarnationClaim{}
+	mi := &file_consensus_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationClaim) ProtoMessage() {}
+
+func (x *IncarnationClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationClaim.ProtoReflect.Descriptor instead.
+func (*IncarnationClaim) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *IncarnationClaim) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *IncarnationClaim) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IncarnationClaim) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *IncarnationClaim) GetExpectedValue() uint64 {
+	if x != nil {
+		return x.ExpectedValue
+	}
+	return 0
+}
+
+func (x *IncarnationClaim) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+type WitnessRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The claimant's incarnation if the witness vouches for it.
+	Value uint64 `protobuf:"fixed64,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The last incarnation that has sent a log position, or 0, and that position.
+	LastVoter       uint64 `protobuf:"fixed64,2,opt,name=last_voter,json=lastVoter,proto3" json:"last_voter,omitempty"`
+	LastLogPosition uint64 `protobuf:"varint,3,opt,name=last_log_position,json=lastLogPosition,proto3" json:"last_log_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WitnessRecord) Reset() {
+	*x = WitnessRecord{}
+	mi := &file_consensus_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRecord) ProtoMessage() {}
+
+func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
+func (*WitnessRecord) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WitnessRecord) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetLastVoter() uint64 {
+	if x != nil {
+		return x.LastVoter
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetLastLogPosition() uint64 {
+	if x != nil {
+		return x.LastLogPosition
+	}
+	return 0
+}
+
+// ResumeRequest attests that the server's disk was not restored.
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only ask the witnesses.
+	CheckOnly     bool `protobuf:"varint,1,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_consensus_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ResumeRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
+}
+
 type AddLearnerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *RaftSender            `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Group  uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The replica's Raft ID, unless that is the sender's incarnation.
-	LearnerId     uint64 `protobuf:"fixed64,20,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	LearnerId uint64 `protobuf:"fixed64,20,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	// As in SurveyRequest.
+	Lineage       []uint64 `protobuf:"fixed64,21,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1930,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
+	mi := &file_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1943,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddLearnerRequest) GetSender() *RaftSender {
@@ -1645,6 +1967,13 @@ func (x *AddLearnerRequest) GetLearnerId() uint64 {
 	return 0
 }
 
+func (x *AddLearnerRequest) GetLineage() []uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type AddLearnerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A committed entry that was created after the request arrived.
@@ -1655,7 +1984,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1996,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +2009,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddLearnerResponse) GetBarrierIndex() uint64 {
@@ -1710,7 +2039,7 @@ type ForceRejoinRequest struct {
 
 func (x *ForceRejoinRequest) Reset() {
 	*x = ForceRejoinRequest{}
-	mi := &file_consensus_proto_msgTypes[21]
+	mi := &file_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2051,7 @@ func (x *ForceRejoinRequest) String() string {
 func (*ForceRejoinRequest) ProtoMessage() {}
 
 func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[21]
+	mi := &file_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2064,7 @@ func (x *ForceRejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRejoinRequest.ProtoReflect.Descriptor instead.
 func (*ForceRejoinRequest) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{21}
+	return file_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForceRejoinRequest) GetLostMembers() []string {
@@ -1805,7 +2134,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_consensus_proto_msgTypes[22]
+	mi := &file_consensus_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2146,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[22]
+	mi := &file_consensus_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2159,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{22}
+	return file_consensus_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsensusStatus) GetName() string {
@@ -1925,7 +2254,7 @@ type RaftGroupStatus struct {
 
 func (x *RaftGroupStatus) Reset() {
 	*x = RaftGroupStatus{}
-	mi := &file_consensus_proto_msgTypes[23]
+	mi := &file_consensus_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2266,7 @@ func (x *RaftGroupStatus) String() string {
 func (*RaftGroupStatus) ProtoMessage() {}
 
 func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[23]
+	mi := &file_consensus_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2279,7 @@ func (x *RaftGroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftGroupStatus.ProtoReflect.Descriptor instead.
 func (*RaftGroupStatus) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{23}
+	return file_consensus_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RaftGroupStatus) GetLeader() string {
@@ -2133,10 +2462,11 @@ const file_consensus_proto_rawDesc = "" +
 	"\fprerequisite\x18Z \x01(\x04R\fprerequisite\"8\n" +
 	"\x15SnapshotChunkResponse\x12\x1f\n" +
 	"\vkeeps_order\x18\x01 \x01(\bR\n" +
-	"keepsOrder\"k\n" +
+	"keepsOrder\"\x85\x01\n" +
 	"\rSurveyRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12-\n" +
-	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xd3\x02\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x18\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\"\xf8\x02\n" +
 	"\x0eSurveyResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\x12,\n" +
@@ -2147,7 +2477,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x1f \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fsettings_digest\x18  \x01(\x06R\x0esettingsDigest\x12)\n" +
-	"\x10recorded_version\x18! \x01(\x04R\x0frecordedVersion\"\xc1\x01\n" +
+	"\x10recorded_version\x18! \x01(\x04R\x0frecordedVersion\x12#\n" +
+	"\rwitness_value\x18\" \x01(\x06R\fwitnessValue\"\x82\x02\n" +
 	"\vGroupReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -2156,12 +2487,38 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x1c\n" +
 	"\tcandidate\x18\x05 \x01(\bR\tcandidate\x12\x14\n" +
 	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x16\n" +
-	"\x06voters\x18\x14 \x03(\tR\x06voters\"u\n" +
+	"\x06voters\x18\x14 \x03(\tR\x06voters\x12\x18\n" +
+	"\acurrent\x18\x15 \x01(\bR\acurrent\x12%\n" +
+	"\x0efollows_leader\x18\x16 \x01(\bR\rfollowsLeader\"\x82\x02\n" +
+	"\x0eContinuityFile\x12\x18\n" +
+	"\alineage\x18\x01 \x03(\x06R\alineage\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12%\n" +
+	"\x0eprevious_token\x18\x03 \x01(\x06R\rpreviousToken\x12-\n" +
+	"\btopology\x18\x04 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x1c\n" +
+	"\twitnesses\x18\x05 \x03(\tR\twitnesses\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\x12,\n" +
+	"\x12final_log_position\x18\a \x01(\x04R\x10finalLogPositionJ\x04\b\x0f\x10\x10\"\xa9\x01\n" +
+	"\x10IncarnationClaim\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\alineage\x18\x03 \x03(\x06R\alineage\x12%\n" +
+	"\x0eexpected_value\x18\x04 \x01(\x06R\rexpectedValue\x12!\n" +
+	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\"p\n" +
+	"\rWitnessRecord\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x06R\x05value\x12\x1d\n" +
+	"\n" +
+	"last_voter\x18\x02 \x01(\x06R\tlastVoter\x12*\n" +
+	"\x11last_log_position\x18\x03 \x01(\x04R\x0flastLogPosition\".\n" +
+	"\rResumeRequest\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x01 \x01(\bR\tcheckOnly\"\x8f\x01\n" +
 	"\x11AddLearnerRequest\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
-	"learner_id\x18\x14 \x01(\x06R\tlearnerId\"9\n" +
+	"learner_id\x18\x14 \x01(\x06R\tlearnerId\x12\x18\n" +
+	"\alineage\x18\x15 \x03(\x06R\alineage\"9\n" +
 	"\x12AddLearnerResponse\x12#\n" +
 	"\rbarrier_index\x18\x01 \x01(\x04R\fbarrierIndex\"\x94\x02\n" +
 	"\x12ForceRejoinRequest\x12!\n" +
@@ -2207,7 +2564,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_consensus_proto_goTypes = []any{
 	(*RaftSender)(nil),            // 0: blindfs.RaftSender
 	(*MetaIdentity)(nil),          // 1: blindfs.MetaIdentity
@@ -2228,11 +2585,15 @@ var file_consensus_proto_goTypes = []any{
 	(*SurveyRequest)(nil),         // 16: blindfs.SurveyRequest
 	(*SurveyResponse)(nil),        // 17: blindfs.SurveyResponse
 	(*GroupReport)(nil),           // 18: blindfs.GroupReport
-	(*AddLearnerRequest)(nil),     // 19: blindfs.AddLearnerRequest
-	(*AddLearnerResponse)(nil),    // 20: blindfs.AddLearnerResponse
-	(*ForceRejoinRequest)(nil),    // 21: blindfs.ForceRejoinRequest
-	(*ConsensusStatus)(nil),       // 22: blindfs.ConsensusStatus
-	(*RaftGroupStatus)(nil),       // 23: blindfs.RaftGroupStatus
+	(*ContinuityFile)(nil),        // 19: blindfs.ContinuityFile
+	(*IncarnationClaim)(nil),      // 20: blindfs.IncarnationClaim
+	(*WitnessRecord)(nil),         // 21: blindfs.WitnessRecord
+	(*ResumeRequest)(nil),         // 22: blindfs.ResumeRequest
+	(*AddLearnerRequest)(nil),     // 23: blindfs.AddLearnerRequest
+	(*AddLearnerResponse)(nil),    // 24: blindfs.AddLearnerResponse
+	(*ForceRejoinRequest)(nil),    // 25: blindfs.ForceRejoinRequest
+	(*ConsensusStatus)(nil),       // 26: blindfs.ConsensusStatus
+	(*RaftGroupStatus)(nil),       // 27: blindfs.RaftGroupStatus
 }
 var file_consensus_proto_depIdxs = []int32{
 	1,  // 0: blindfs.MetaIdentityReport.identity:type_name -> blindfs.MetaIdentity
@@ -2254,15 +2615,16 @@ var file_consensus_proto_depIdxs = []int32{
 	10, // 16: blindfs.SurveyRequest.topology:type_name -> blindfs.Topology
 	10, // 17: blindfs.SurveyResponse.topology:type_name -> blindfs.Topology
 	18, // 18: blindfs.SurveyResponse.groups:type_name -> blindfs.GroupReport
-	0,  // 19: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
-	9,  // 20: blindfs.ForceRejoinRequest.running_members:type_name -> blindfs.MetaMember
-	9,  // 21: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
-	23, // 22: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 19: blindfs.ContinuityFile.topology:type_name -> blindfs.Topology
+	0,  // 20: blindfs.AddLearnerRequest.sender:type_name -> blindfs.RaftSender
+	9,  // 21: blindfs.ForceRejoinRequest.running_members:type_name -> blindfs.MetaMember
+	9,  // 22: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
+	27, // 23: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -2276,7 +2638,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

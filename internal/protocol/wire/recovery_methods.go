@@ -11,3 +11,10 @@ var (
 
 // RaiseRecoveryNumber needs no quorum of the metadata servers.
 var RaiseRecoveryNumber = rpc.NewMethod[RecoveryNumber, RecoveryNumber](239, "RaiseRecoveryNumber", rpc.RoleStorage, rpc.RoleMeta)
+
+// Methods for a restart with a majority. None needs a quorum of the metadata servers.
+var (
+	ClaimAtMeta    = rpc.NewMethod[IncarnationClaim, WitnessRecord](233, "ClaimAtMeta", rpc.RoleMeta, rpc.RoleMeta)
+	ClaimAtStorage = rpc.NewMethod[IncarnationClaim, WitnessRecord](234, "ClaimAtStorage", rpc.RoleStorage, rpc.RoleMeta)
+	Resume         = rpc.NewMethod[ResumeRequest, Empty](235, "Resume", rpc.RoleMeta, rpc.RoleClient)
+)

@@ -63,7 +63,7 @@ func FuzzMemberRequests(f *testing.F) {
 // destructiveMethods delete or disable what the recorded requests name, after which most of those fail validation.
 var destructiveMethods = []string{
 	"DeleteVolume", "EndDeletion", "DeleteSnapshot", "CloseSession", "CancelInvitations", "StartEpoch", "RevokeAdministrator", "DisableDevices", "SetQuota",
-	"DrainServer", "RemoveServer", "ReplaceMember", "ForceRejoin", "AddMetaServer", "ResizeMetadata",
+	"DrainServer", "RemoveServer", "ReplaceMember", "ForceRejoin", "Resume", "AddMetaServer", "ResizeMetadata",
 }
 
 func excludeMethods(methods []declaredMethod, names []string) []declaredMethod {

@@ -128,6 +128,9 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 	if !isDecided {
 		return g.deferDecision(caller, requirement), nil
 	}
+	if _, ok := request.(*wire.ResumeRequest); ok { // The disk may be old here too.
+		request = &wire.ForceRejoinRequest{}
+	}
 	if rejoin, ok := request.(*wire.ForceRejoinRequest); ok && err == nil && g.CollectRevocations != nil {
 		return g.deferRejoinCheck(caller.Name, rejoin), nil
 	}

@@ -120,6 +120,7 @@ func listRules() []rule {
 	return []rule{
 		newScopeRule(wire.GetConsensusStatus, ScopeRescue),
 		newScopeRule(wire.ForceRejoin, ScopeRescue),
+		newScopeRule(wire.Resume, ScopeRescue),
 		newScopeRule(wire.GetMetaStats, ScopeRescue),
 		newScopeRule(wire.GetStorageStats, ScopeRescue),
 		newScopeRule(wire.SyncStorageCredentials, ScopeRescue),

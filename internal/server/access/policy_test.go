@@ -101,6 +101,7 @@ func listProbes(volume uint64) []probe {
 	return []probe{
 		newProbe(wire.GetConsensusStatus, clusterAdministrator, empty),
 		newProbe(wire.ForceRejoin, clusterAdministrator, &wire.ForceRejoinRequest{LostMembers: []string{"unknown"}}),
+		newProbe(wire.Resume, clusterAdministrator, &wire.ResumeRequest{CheckOnly: true}),
 		newProbe(wire.ReplaceMember, clusterAdministrator, &wire.MetaMember{}),
 		newProbe(wire.GetStatus, clusterAdministrator, empty),
 		newProbe(wire.GetMetaStats, clusterAdministrator, empty),

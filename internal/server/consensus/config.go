@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/witness"
 )
 
 // Timeouts count ticks, and a starved process misses ticks, so its own delay does not count against its peers.
@@ -78,6 +79,10 @@ type Config struct {
 	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server, and
 	// the names of the metadata servers that were recorded with it.
 	ReserveRecoveryNumber func(ctx context.Context, minimum uint32, lostStorageServers []string) (*wire.RecoveryNumber, error)
+	// Memory lets the server vouch for its peers, and prove after a crash that its disk is current. The default ends with the node.
+	Memory *witness.Memory
+	// ListWitnesses returns the addresses of the storage servers that are to vouch for this one. The default is none.
+	ListWitnesses func(firstGroup *Group) ([]string, error)
 
 	// Database configures the store of the state machines.
 	Database kv.Options
@@ -97,6 +102,10 @@ func (config Config) withDefaults() Config {
 	config.Database.Logger = cmp.Or(config.Database.Logger, config.Logger)
 	if config.WallClock == nil {
 		config.WallClock = time.Now
+	}
+	config.Memory = cmp.Or(config.Memory, &witness.Memory{})
+	if config.ListWitnesses == nil {
+		config.ListWitnesses = func(*Group) ([]string, error) { return nil, nil }
 	}
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, 16<<20)
 	config.LogRetentionBytes = cmp.Or(config.LogRetentionBytes, 256<<20)

@@ -61,6 +61,7 @@ func (n *Node) openLog() (err error) {
 		if record.Group >= topology.MaxGroupCount {
 			return errcode.New(errcode.Corrupt, "the Raft log has group %d, expected one below %d", record.Group, topology.MaxGroupCount)
 		}
+		n.continuity.replayedPosition = encodeLogPosition(at)
 		n.Group(record.Group).writer.replayRecord(&record)
 		return nil
 	})
@@ -146,6 +147,7 @@ func (w *logWriter) finishWrite(at segmentlog.Position, err error) {
 		g.node.fail(fmt.Errorf("sync the Raft log: %w", err))
 		return
 	}
+	g.node.continuity.recordDurablePosition(at)
 	if !g.lock() {
 		return
 	}

@@ -28,7 +28,8 @@
 //
 // Rejoin. A server cannot tell a current disk from an old one, so after every start it neither votes
 // nor acknowledges until it has learned from its peers what it may have forgotten. rejoin.go states
-// the rule, and model/rejoin.pml checks it. recovery.go continues a group that has lost a majority of its voters.
+// the rule, and model/rejoin.pml checks it. continuity.go lets a majority prove that its disks are current.
+// recovery.go continues a group that has lost a majority of its voters.
 //
 // Safety depends on no clock: a read is confirmed by a quorum after it arrives.
 //

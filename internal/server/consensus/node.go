@@ -38,6 +38,7 @@ type Node struct {
 	membership membership
 	identity   identityState
 	rejoin     rejoinState
+	continuity continuity
 	space      spaceState
 	archive    archiveState
 	// prerequisites is safe for concurrent use.
@@ -61,6 +62,7 @@ type Node struct {
 	goroutines sync.WaitGroup
 	failed     chan error
 	failOnce   sync.Once
+	hasFailed  atomic.Bool
 	closeOnce  func() error
 }
 
@@ -91,6 +93,9 @@ func Start(config Config) (*Node, error) {
 	if err = n.openStorage(); err == nil {
 		err = n.openIdentity(hasIdentityFile)
 	}
+	if err == nil {
+		err = n.openContinuity()
+	}
 	if err != nil {
 		_ = n.Close()
 		return nil, fmt.Errorf("open metadata directory %s: %w", config.Directory, err)
@@ -106,6 +111,8 @@ func Start(config Config) (*Node, error) {
 	wire.AddLearner.Handle(config.Server, n.handleAddLearner)
 	wire.GetConsensusStatus.Handle(config.Server, n.handleGetStatus)
 	wire.ReplaceMember.HandleMutation(config.Server, n.handleReplaceMember)
+	wire.ClaimAtMeta.Handle(config.Server, n.handleClaim)
+	wire.Resume.Handle(config.Server, n.handleResume)
 	wire.ForceRejoin.Handle(config.Server, n.handleForceRejoin)
 	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.applier.run) })
 	n.goroutines.Go(n.runMembershipWriter)
@@ -163,6 +170,9 @@ func (n *Node) close() error {
 	if n.database != nil {
 		databaseErr = n.database.Close()
 	}
+	if logErr == nil && databaseErr == nil {
+		n.recordCleanStop()
+	}
 	return errors.Join(logErr, databaseErr, n.archive.Close())
 }
 
@@ -173,6 +183,7 @@ func (n *Node) fail(err error) {
 	}
 	n.failOnce.Do(func() {
 		n.logger.Error("consensus stopped", "error", err)
+		n.hasFailed.Store(true)
 		n.cancel()
 		n.failed <- err
 	})

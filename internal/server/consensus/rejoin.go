@@ -15,7 +15,8 @@ package consensus
 // candidate whose log reaches the floor, whether or not its own log does.
 //
 // If at least half of the voters are lost or empty, the survey is a recovery (recovery.go).
-// The first replica of an added group does not need every holder (new_group.go).
+// The first replica of an added group does not need every holder (new_group.go), nor does a majority whose disks are
+// known to be current (resume.go).
 //
 // No acknowledged command is lost if, at every moment, fewer than half of a group's present or former voters
 // have lost synced data and not yet caught up. journal/raft-rejoin.md and journal/shard-moves.md have the reasoning.
@@ -150,6 +151,9 @@ func (n *Node) handleAddLearner(ctx context.Context, caller rpc.Peer, request *w
 		}
 		g.unlock()
 	}
+	if err := g.rejoiner.relayClaim(ctx, n.newPeerClaim(from, request.Sender, request.Lineage)); err != nil {
+		return nil, err
+	}
 	index, err := g.proposer.commitControlEntry(ctx, rpc.NoMutation, &wire.CommandBatch{})
 	return &wire.AddLearnerResponse{BarrierIndex: index}, err
 }
@@ -164,7 +168,7 @@ func (r *rejoiner) requestBarrier(ctx context.Context, leader *peer) {
 	if !isDue {
 		return
 	}
-	request := &wire.AddLearnerRequest{Sender: g.node.sender, Group: g.index}
+	request := &wire.AddLearnerRequest{Sender: g.node.sender, Group: g.index, Lineage: g.node.continuity.lineage}
 	if learnerID != request.Sender.Incarnation {
 		request.LearnerId = learnerID
 	}
@@ -198,6 +202,7 @@ func (n *Node) listRejoiningGroups(view *membershipView) (groups []*Group) {
 func (n *Node) runRejoin() {
 	n.goroutines.Go(n.runReplicaRelease)
 	n.goroutines.Go(n.findFirstNewGroup)
+	n.goroutines.Go(n.runContinuity)
 	for n.rejoinGroups(); n.waitForSurvey(idleSurveyInterval); n.rejoinGroups() {
 		// The leader may be a server that was added while this one was partitioned.
 		if n.Group(0).leadership.Load().leader == nil {
@@ -224,6 +229,9 @@ func (n *Node) rejoinGroups() {
 		groups := n.listRejoiningGroups(view)
 		if len(groups) == 0 {
 			n.setRejoinBlocker(nil)
+			if previous.view != nil {
+				n.continuity.rejoined.notify()
+			}
 			if !n.membership.isInitialized.Load() {
 				n.membership.changed.notify()
 			}
@@ -238,8 +246,11 @@ func (n *Node) rejoinGroups() {
 				err = g.rejoiner.applySurvey(current)
 			case err == nil && (previous.view == nil || previous.checkComplete(g) != nil):
 				interval = 0
-			case err != nil && current.isOfNewGroup(g) && g.rejoiner.applySurvey(current) == nil:
+			case err == nil:
+			case current.isOfNewGroup(g) && g.rejoiner.applySurvey(current) == nil, g.rejoiner.resume(current):
 				err = nil
+			default:
+				err = n.explainMissingProof(err)
 			}
 			blocker = cmp.Or(blocker, err)
 		}
@@ -317,6 +328,13 @@ func (r *rejoiner) finishSurvey(s survey) error {
 		highestTerm = max(highestTerm, n.selectRecoveryTerm(g.log.getLastPosition().term))
 	}
 	// A voter repeats the survey in case the only holder of its floor has lost that entry.
+	r.admitVoter(highestTerm, floor, "rejoined after a survey")
+	return nil
+}
+
+// admitVoter ends a survey. A term above highestTerm voids what the earlier incarnations have sent.
+func (r *rejoiner) admitVoter(highestTerm uint64, floor position, logMessage string) {
+	g := r.group
 	r.voteFloor = floor
 	if !r.isVoter {
 		r.isVoter = true
@@ -324,9 +342,8 @@ func (r *rejoiner) finishSurvey(s survey) error {
 		g.restartRaft()
 		g.writer.writeRecords(nil)
 		g.elector.scheduleEarlyCampaign()
-		g.logger.Info("rejoined after a survey", "term", g.term, "floor_term", floor.term, "floor_index", floor.index)
+		g.logger.Info(logMessage, "term", g.term, "floor_term", floor.term, "floor_index", floor.index)
 	}
-	return nil
 }
 
 func (n *Node) listLostMembers() []string {

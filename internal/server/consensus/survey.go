@@ -85,7 +85,7 @@ func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
 }
 
 func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*wire.SurveyResponse, error) {
-	request := &wire.SurveyRequest{Sender: n.sender, Topology: view.stored}
+	request := &wire.SurveyRequest{Sender: n.sender, Topology: view.stored, Lineage: n.continuity.lineage}
 	response, err := n.callSurvey(ctx, p, request)
 	if err != nil {
 		return nil, err
@@ -126,6 +126,11 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 	if err = cmp.Or(err, n.checkLineage(caller.Name, request.Topology)); err != nil {
 		return nil, err
 	}
+	record, err := n.config.Memory.RecordClaim(n.newPeerClaim(from, request.Sender, request.Lineage))
+	if err != nil {
+		return nil, err
+	}
+	response.WitnessValue = record.Value
 	for index := range n.GetTopology().Groups {
 		g := n.Group(uint32(index))
 		g.mutex.Lock()
@@ -147,6 +152,7 @@ func (r *rejoiner) getReport() *wire.GroupReport {
 	return &wire.GroupReport{
 		Term: g.term, LastIndex: last.index, LastTerm: last.term, Voters: g.configurator.lastConfiguration.voters,
 		Leader: g.isLeader(), Candidate: g.softState.RaftState == raft.StateCandidate, Empty: r.isEmpty,
+		Current: r.hasRejoined() || r.hasProof(), FollowsLeader: g.health.hasLeaderContact(),
 	}
 }
 

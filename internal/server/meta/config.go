@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/topology"
+	"github.com/blindfs/blindfs/internal/server/witness"
 )
 
 // Defaults and limits of a cluster's layout.
@@ -69,6 +70,8 @@ type Config struct {
 	DisableRelay bool
 	// Credentials is the source of Network. It is nil on a network without certificates.
 	Credentials *pki.Store
+	// Memory outlasts the process but not the boot. The default ends with the server.
+	Memory *witness.Memory
 
 	Cluster cluster.Options
 }

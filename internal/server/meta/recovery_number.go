@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 )
 
@@ -49,7 +50,11 @@ func (s *Server) recordMetaName(ctx context.Context, name string) error {
 }
 
 func (s *Server) listStorageServers(lostNames []string) ([]*wire.StorageServer, error) {
-	placementMap, err := cluster.FindLastPlacement(s.node.Group(format.ClusterGroup))
+	return listStorageServersOf(s.node.Group(format.ClusterGroup), lostNames)
+}
+
+func listStorageServersOf(clusterGroup *consensus.Group, lostNames []string) ([]*wire.StorageServer, error) {
+	placementMap, err := cluster.FindLastPlacement(clusterGroup)
 	return slices.DeleteFunc(slices.Clone(placementMap.GetServers()), func(server *wire.StorageServer) bool {
 		return server.Removed || server.Address == "" || slices.Contains(lostNames, server.Name)
 	}), err

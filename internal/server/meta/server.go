@@ -175,6 +175,8 @@ func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
 			s.rpcServer.SetClusterID(clusterID)
 		},
 		ReserveRecoveryNumber: s.reserveRecoveryNumber,
+		Memory:                config.Memory,
+		ListWitnesses:         listWitnesses,
 	}
 }
 

@@ -4,12 +4,14 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -19,7 +21,13 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/metrics"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/server/witness"
 )
+
+// RuntimeDirectoryVariable, which systemd sets too, names the directory of the server's witness.Memory.
+const RuntimeDirectoryVariable = "RUNTIME_DIRECTORY"
+
+const defaultRuntimeDirectory = "/run/blindfs"
 
 // Process is a running server with its HTTP endpoints.
 type Process struct {
@@ -38,11 +46,16 @@ func (c *Config) Start(logger *slog.Logger, version string) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
+	memory, err := witness.OpenMemory(cmp.Or(os.Getenv(RuntimeDirectoryVariable), defaultRuntimeDirectory), c.Role+" "+c.Name)
+	if err != nil {
+		logger.Warn("without a runtime directory, a restart while a metadata server is down can need 'blindfs cluster resume'", "error", err)
+		memory = &witness.Memory{}
+	}
 	process := &Process{}
 	var collector prometheus.Collector
 	if c.Role == RoleMeta {
 		metaConfig := c.getMetaConfig(credentials.GetNetwork(), logger)
-		metaConfig.Credentials = credentials
+		metaConfig.Credentials, metaConfig.Memory = credentials, memory
 		server, err := meta.Start(metaConfig)
 		if err != nil {
 			return nil, err
@@ -50,7 +63,7 @@ func (c *Config) Start(logger *slog.Logger, version string) (*Process, error) {
 		process.node, collector = server, metrics.NewMetaCollector(server)
 	} else {
 		storageConfig := c.getStorageConfig(credentials.GetNetwork(), logger)
-		storageConfig.Credentials = credentials
+		storageConfig.Credentials, storageConfig.Memory = credentials, memory
 		server, err := storage.Start(storageConfig)
 		if err != nil {
 			return nil, err

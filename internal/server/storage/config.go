@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/storage/drive"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
+	"github.com/blindfs/blindfs/internal/server/witness"
 )
 
 // Config configures a storage server. Name, ListenAddress, MetaAddresses, Directories and Network are
@@ -33,7 +34,9 @@ type Config struct {
 	Network     rpc.Network
 	// Credentials is the source of Network. It is nil on a network without certificates.
 	Credentials *pki.Store
-	Logger      *slog.Logger
+	// Memory outlasts the process but not the boot. The default ends with the server.
+	Memory *witness.Memory
+	Logger *slog.Logger
 	// WallClock supplies the times that are stored on disk. The default is time.Now.
 	WallClock func() time.Time
 
@@ -93,6 +96,7 @@ func (config *Config) validate() error {
 }
 
 func (config *Config) setDefaults() {
+	config.Memory = cmp.Or(config.Memory, &witness.Memory{})
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}

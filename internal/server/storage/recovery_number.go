@@ -26,6 +26,12 @@ func (s *Server) handleRaiseRecoveryNumber(ctx context.Context, _ rpc.Peer, requ
 	if request.Number > format.MaxRecoveryNumber {
 		return nil, errcode.New(errcode.InvalidArgument, "number is %d, limit %d", request.Number, format.MaxRecoveryNumber)
 	}
+	// The servers that a recovery leaves out must not resume on their own.
+	if request.Number != 0 {
+		if err := s.config.Memory.RevokeAll(); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.requireMetaNames(ctx, request.MetaNames); err != nil {
 		return nil, err
 	}
@@ -64,4 +70,12 @@ func (s *Server) raiseRecoveryNumber(directory string, minimum uint32) (number u
 		return 0, err
 	}
 	return minimum, disk.WriteFile(s.config.FS, directory, recoveryNumberFileName, fmt.Appendln(nil, minimum))
+}
+
+// handleClaim makes the server a witness of a metadata server's restarts.
+func (s *Server) handleClaim(_ context.Context, caller rpc.Peer, claim *wire.IncarnationClaim) (*wire.WitnessRecord, error) {
+	if claim.Name != caller.Name {
+		return nil, errcode.New(errcode.PermissionDenied, "%q made a claim for metadata server %q", caller.Name, claim.Name)
+	}
+	return s.config.Memory.RecordClaim(claim)
 }

@@ -173,6 +173,7 @@ func Start(config Config) (*Server, error) {
 	wire.ReportDamage.Handle(s.rpcServer, s.handleReportDamage)
 	wire.OfferBlocks.Handle(s.rpcServer, s.handleOfferBlocks)
 	wire.GetStorageStatus.Handle(s.rpcServer, s.handleGetStatus)
+	wire.ClaimAtStorage.Handle(s.rpcServer, s.handleClaim)
 	wire.RaiseRecoveryNumber.Handle(s.rpcServer, s.handleRaiseRecoveryNumber)
 	wire.SyncStorageCredentials.Handle(s.rpcServer, config.Credentials.HandleSync)
 	wire.GetStorageStats.Handle(s.rpcServer, s.handleGetStats)

@@ -1,6 +1,7 @@
 package simcluster
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/server/witness"
 )
 
 // Node is a metadata or storage server.
@@ -23,9 +25,11 @@ type Node struct {
 	// Disk can be replaced while the node is down, with an empty one or a result of CopyDisk.
 	Disk *vfs.MemFS
 
-	cluster     *Cluster
-	role        rpc.Role
-	server      server
+	cluster *Cluster
+	role    rpc.Role
+	server  server
+	// memory is lost in a crash of the machine.
+	memory      *witness.Memory
 	faults      diskFaults
 	driveFault  atomic.Pointer[driveFault]
 	clockOffset atomic.Int64
@@ -56,6 +60,7 @@ func (n *Node) TryStart() error {
 	if n.IsRunning() {
 		return nil
 	}
+	n.memory = cmp.Or(n.memory, &witness.Memory{})
 	var started server
 	var err error
 	if n.role == rpc.RoleMeta {
@@ -69,7 +74,7 @@ func (n *Node) TryStart() error {
 	return err
 }
 
-// Crash stops the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.
+// Crash cuts the power of the node at once, unless it is down. Its disk keeps a random part of the unsynced writes.
 func (n *Node) Crash() { crashNodes(n) }
 
 // CrashAll crashes all servers at one instant.
@@ -84,9 +89,21 @@ func crashNodes(nodes ...*Node) {
 	}
 	for _, n := range nodes {
 		_ = n.server.Close() // It only frees memory, because the old disk is discarded.
-		n.server = nil
+		n.server, n.memory = nil, nil
 	}
 }
+
+// Kill ends the process of a running node at once. Its machine keeps the unsynced writes and the runtime directory.
+func (n *Node) Kill() {
+	n.cluster.Net.Crash(n.Name)
+	n.memory = n.memory.Clone()
+	n.Disk = n.Disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: n.cluster.random})
+	_ = n.server.Close()
+	n.server = nil
+}
+
+// Reboot erases the runtime directory of a node that is down.
+func (n *Node) Reboot() { n.memory = nil }
 
 // Stop shuts a running node down cleanly.
 func (n *Node) Stop() {
@@ -132,6 +149,7 @@ func (n *Node) newMetaConfig() meta.Config {
 		PlacementGroupCount: 8,
 		FS:                  faultyFS{n.Disk, &n.faults},
 		WallClock:           n.readWallClock,
+		Memory:              n.memory,
 		Directory:           DataDirectory,
 		Network:             n.newNetwork(),
 		Logger:              options.Logger.With("host", n.Name),
@@ -156,6 +174,7 @@ func (n *Node) newStorageConfig() storage.Config {
 		MetaAddresses: n.cluster.GetMetaAddresses(),
 		FS:            errorfs.Wrap(faultyFS{n.Disk, &n.faults}, errorfs.InjectorFunc(n.injectDriveError)),
 		WallClock:     n.readWallClock,
+		Memory:        n.memory,
 		Network:       n.newNetwork(),
 		Logger:        options.Logger.With("host", n.Name),
 		CacheBytes:    4 << 20,
