@@ -49,10 +49,9 @@ for safeguard in APPEND_CHECK SNAPSHOT_CHECK ADOPTION; do
 done
 
 model=$model_directory/resume.pml
-check_model none
-check_model none PEERS=4 STORAGE=1
+check_model none STORAGE=1
 for safeguard in COUNTER REJOIN_BEFORE_STOP SINGLE_USE RELAYED_CLAIM PEER_WITNESSES STORAGE_WITNESSES EXPECTED_VALUE VOLATILE_VALUES; do
-  check_model resumed_disk_is_current "WITHOUT_$safeguard"
+  check_model resumed_disk_is_current STORAGE=1 "WITHOUT_$safeguard"
 done
 
 model=$model_directory/rejoin.pml
@@ -115,5 +114,7 @@ if [[ ${1:-} == full ]]; then
   check_model none MAX_TERM=3 MAX_ENTRY=2 MAX_RESTARTS=2
   check_model none SERVERS=5 MAX_TERM=2 MAX_ENTRY=1 RESTARTABLE=3 CANDIDATES=4
   model=$model_directory/resume.pml
-  check_model none MAX_INCARNATION=4
+  check_model none
+  check_model none PEERS=4 STORAGE=1
+  check_model none STORAGE=1 MAX_INCARNATION=4
 fi
