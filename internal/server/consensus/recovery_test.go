@@ -202,8 +202,8 @@ func TestArchivedEntriesFromBeforeARecoveryAreNotSent(t *testing.T) {
 		c.crash(diverged)
 		require.Greater(t, c.measureArchive(diverged), int64(50_000))
 
+		c.archiveBytes = -1 // Whichever server wins the election must send a snapshot.
 		c.eraseDisks(emptied...)
-		c.archiveBytes = -1
 		c.start(survivor)
 		c.forceRejoin(c.listOthers(survivor)...)
 		expected := append([]string{"a"}, makeCommands(200, 999)...)
