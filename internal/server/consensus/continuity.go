@@ -93,7 +93,7 @@ func (n *Node) openContinuity() (err error) {
 		file.Topology = nil
 	}
 	c.isTruncated = token != 0 && token == file.Token && c.replayedPosition < counted
-	c.lineage = append(file.Lineage[max(len(file.Lineage)+1-witness.MaxLineageLength, 0):], n.sender.Incarnation)
+	c.lineage = slices.Concat(file.Lineage[max(len(file.Lineage)+1-witness.MaxLineageLength, 0):], []uint64{n.sender.Incarnation})
 	c.inheritedTopology, c.rejoined = file.Topology, newSignal()
 	c.counter[fileTokenWord].Store(0)
 	c.counter[logPositionWord].Store(c.replayedPosition)

@@ -24,7 +24,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/witness"
 )
 
-// RuntimeDirectoryVariable, which systemd sets too, names the directory of the server's witness.Memory.
+// RuntimeDirectoryVariable names the directory of the server's witness.Memory. systemd sets it too.
 const RuntimeDirectoryVariable = "RUNTIME_DIRECTORY"
 
 const defaultRuntimeDirectory = "/run/blindfs"
