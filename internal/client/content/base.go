@@ -14,7 +14,8 @@ type base struct {
 	state *fileState
 	// indices is ascending.
 	indices []uint64
-	blocks  map[uint64]block
+	// blocks has those of indices that are no holes.
+	blocks blockList
 	// damage holds the error for each block that could not be read, and so has no plaintext.
 	damage map[uint64]error
 }
@@ -39,29 +40,34 @@ func getBaseIndices(mutations []mutation, state *fileState) []uint64 {
 }
 
 // getCachedBase assembles a base from the cache, or returns nil. It may well be stale.
-func (f *file) getCachedBase(mutations []mutation) *base {
+func (t *transaction) getCachedBase() *base {
+	f := t.file
 	state := f.lastState.Load()
 	if state == nil {
 		return nil
 	}
-	result := &base{state: state, indices: getBaseIndices(mutations, state), blocks: map[uint64]block{}}
-	for _, index := range result.indices {
+	indices := getBaseIndices(t.mutations, state)
+	var blocks blockList
+	for _, index := range indices {
 		if index > state.getEdgeIndex() {
 			continue
 		}
-		found, ok := f.engine.blocks.useBlock(f.getBlockKey(index))
-		if !ok || index == state.getEdgeIndex() && found.writeID != state.edgeWriteID {
+		plaintext := t.buffers.acquireBuffer()
+		writeID, ok := f.engine.blocks.useBlock(f.getBlockKey(index), plaintext)
+		if !ok || index == state.getEdgeIndex() && writeID != state.edgeWriteID {
 			return nil
 		}
-		result.blocks[index] = found
+		blocks = append(blocks, block{index, writeID, plaintext})
 	}
+	result := &base{state: state, indices: indices, blocks: blocks}
 	return result
 }
 
 // loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is
 // nil. A version may be collected at any time after it is superseded, so a block counts as damaged
 // only if a later, linearizable lookup still names it.
-func (f *file) loadBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
+func (t *transaction) loadBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
+	f := t.file
 	var damaged *base
 	for {
 		var err error
@@ -77,7 +83,7 @@ func (f *file) loadBase(ctx context.Context, mutations []mutation, current *bloc
 		if damaged != nil && damaged.hasVersions(current) {
 			return damaged, nil
 		}
-		fetched, err := f.fetchBase(ctx, mutations, current, mode)
+		fetched, err := t.fetchBase(ctx, mutations, current, mode)
 		if err != nil || len(fetched.damage) == 0 {
 			return fetched, err
 		}
@@ -107,6 +113,7 @@ func getBaseRanges(mutations []mutation) (ranges []*wire.BlockRange) {
 // newBase returns the base of mutations under current, without its blocks, and the versions of those.
 func newBase(mutations []mutation, current *blockMap) (result *base, extents []extent) {
 	result = &base{state: current.state, indices: getBaseIndices(mutations, current.state)}
+	extents = make([]extent, 0, len(result.indices))
 	for _, index := range result.indices {
 		if version := current.getVersion(index); version != (extent{}) {
 			extents = append(extents, version)
@@ -117,21 +124,21 @@ func newBase(mutations []mutation, current *blockMap) (result *base, extents []e
 
 // fetchBase reads the blocks that mutations need, at the versions in current. A damaged block is no
 // error yet, because a mutation may replace it whole.
-func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
+func (t *transaction) fetchBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
 	result, extents := newBase(mutations, current)
 	var err error
-	if result.blocks, err = f.getBlocks(ctx, extents, mode); !errcode.IsDamage(err) {
+	if result.blocks, err = t.file.getBlocks(ctx, &t.buffers, extents, mode); !errcode.IsDamage(err) {
 		return result, err
 	}
-	result.blocks, result.damage = map[uint64]block{}, map[uint64]error{}
+	result.damage = map[uint64]error{}
 	for _, single := range extents {
-		blocks, err := f.getBlocks(ctx, []extent{single}, mode)
+		blocks, err := t.file.getBlocks(ctx, &t.buffers, []extent{single}, mode)
 		if errcode.IsDamage(err) {
 			result.damage[single.first] = err
 		} else if err != nil {
 			return nil, err
 		}
-		result.blocks[single.first] = block{writeID: single.writeID, plaintext: blocks[single.first].plaintext}
+		result.blocks = append(result.blocks, block{single.first, single.writeID, blocks.getPlaintext(single.first)})
 	}
 	return result, nil
 }
@@ -139,16 +146,17 @@ func (f *file) fetchBase(ctx context.Context, mutations []mutation, current *blo
 // hasVersions reports whether current names the same version of every block of the base.
 func (b *base) hasVersions(current *blockMap) bool {
 	return !slices.ContainsFunc(b.indices, func(index uint64) bool {
-		return b.blocks[index].writeID != current.getVersion(index).writeID
+		found, _ := b.blocks.findBlock(index)
+		return found.writeID != current.getVersion(index).writeID
 	})
 }
 
 func (b *base) getReadSet() []*wire.BlockVersion {
-	readSet := make([]*wire.BlockVersion, len(b.indices))
+	readSet, versions := make([]*wire.BlockVersion, len(b.indices)), make([]wire.BlockVersion, len(b.indices))
 	for position, index := range b.indices {
-		readSet[position] = &wire.BlockVersion{BlockIndex: index}
-		if found, ok := b.blocks[index]; ok {
-			readSet[position].WriteId = found.writeID[:]
+		readSet[position], versions[position].BlockIndex = &versions[position], index
+		if found := b.blocks.getRange(index, index+1); len(found) > 0 {
+			versions[position].WriteId = found[0].writeID[:]
 		}
 	}
 	return readSet

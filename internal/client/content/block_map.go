@@ -82,20 +82,20 @@ func (m *blockMap) getVersion(index uint64) extent {
 // getExtents returns the extents of the blocks first to end-1. Each must be the edge block or covered by the lookup.
 func (m *blockMap) getExtents(first, end uint64) []extent {
 	edge := m.state.getEdgeIndex()
-	extents := clipExtents(m.extents, first, min(end, edge))
+	extents := appendClipped(nil, m.extents, first, min(end, edge))
 	if first <= edge && edge < end {
 		return appendBlock(extents, m.getVersion(edge))
 	}
 	return extents
 }
 
-// clipExtents returns a copy of the parts of ascending extents from block first to end-1.
-func clipExtents(extents []extent, first, end uint64) (clipped []extent) {
+// appendClipped appends the parts of ascending extents from block first to end-1 to clipped.
+func appendClipped(clipped, extents []extent, first, end uint64) []extent {
 	for _, next := range skipExtents(extents, first) {
 		if next.first, next.end = max(next.first, first), min(next.end, end); next.first >= next.end {
 			break
 		}
-		clipped = append(clipped, next)
+		clipped = appendBlock(clipped, next)
 	}
 	return clipped
 }

@@ -1,11 +1,8 @@
 package content
 
 import (
-	"slices"
 	"sync"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -15,63 +12,187 @@ import (
 // transfers, which would only evict the blocks that small writes need.
 const maxCachedBlocks = 32
 
-// block is one decrypted version of a block. Its plaintext is never modified.
-type block struct {
-	writeID   format.WriteID
-	plaintext []byte
-}
-
 type blockKey struct {
 	volume format.VolumeID
 	file   format.FileID
 	index  uint64
 }
 
+// The queues of the 2Q policy. queueEvicted has the keys that have left queueRecent, without their plaintext.
+const (
+	queueRecent = iota
+	queueFrequent
+	queueEvicted
+	queueCount
+)
+
 // blockCache holds the version of each block that this client saw last, which may be stale. It prefers
 // blocks that several operations have used, so one-time accesses do not evict those that small writes need.
 // An operation accesses a block several times, and only useBlock counts.
+//
+// Plaintext is copied in and out, so a full cache reuses its memory and allocates nothing.
 type blockCache struct {
 	capacity int
-	// mutex guards the blocks, which are replaced in place.
-	mutex  sync.Mutex
-	blocks *lru.TwoQueueCache[blockKey, *block]
+
+	mutex   sync.Mutex
+	entries map[blockKey]*cacheEntry
+	// queues has the sentinel of each circular list. Its next is the newest entry.
+	queues  [queueCount]cacheEntry
+	lengths [queueCount]int
+}
+
+type cacheEntry struct {
+	previous, next *cacheEntry
+	queue          int
+	// plaintext is nil in queueEvicted.
+	plaintext *[format.BlockSize]byte
+	writeID   format.WriteID
+	key       blockKey
 }
 
 func newBlockCache(capacityBytes int64) *blockCache {
-	capacity := max(int(capacityBytes/format.BlockSize), 1)
-	// With as many evicted keys as blocks, any working set that fits replaces the previous one.
-	blocks, _ := lru.New2QParams[blockKey, *block](capacity, lru.Default2QRecentRatio, 1) // The parameters are valid.
-	return &blockCache{capacity: capacity, blocks: blocks}
-}
-
-// useBlock is like peekBlock, and counts as a repeated use. An operation calls it before it adds the block.
-func (c *blockCache) useBlock(key blockKey) (block, bool) { return c.copyBlock(c.blocks.Get(key)) }
-
-func (c *blockCache) peekBlock(key blockKey) (block, bool) { return c.copyBlock(c.blocks.Peek(key)) }
-
-func (c *blockCache) copyBlock(cached *block, isCached bool) (block, bool) {
-	if !isCached {
-		return block{}, false
+	c := &blockCache{capacity: max(int(capacityBytes/format.BlockSize), 1), entries: map[blockKey]*cacheEntry{}}
+	for queue := range c.queues {
+		sentinel := &c.queues[queue]
+		sentinel.previous, sentinel.next = sentinel, sentinel
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return *cached, true
+	return c
 }
 
-func (c *blockCache) setBlock(key blockKey, version block) {
+// useBlock counts as a repeated use, and copies the block to destination, which may be nil. An operation calls it
+// before it adds the block.
+func (c *blockCache) useBlock(key blockKey, destination []byte) (_ format.WriteID, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached, ok := c.blocks.Peek(key); ok {
-		*cached = version
+	entry := c.findLocked(key)
+	if entry == nil {
+		return format.WriteID{}, false
+	}
+	c.unlinkLocked(entry)
+	c.linkLocked(entry, queueFrequent)
+	copy(destination, entry.plaintext[:])
+	return entry.writeID, true
+}
+
+func (c *blockCache) peekVersion(key blockKey) (_ format.WriteID, isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.findLocked(key); entry != nil {
+		return entry.writeID, true
+	}
+	return format.WriteID{}, false
+}
+
+// copyVersion copies the block to destination, which may be nil, if the cached version is writeID.
+func (c *blockCache) copyVersion(key blockKey, writeID format.WriteID, destination []byte) (isCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.findLocked(key)
+	if isCached = entry != nil && entry.writeID == writeID; isCached {
+		copy(destination, entry.plaintext[:])
+	}
+	return isCached
+}
+
+// setBlock copies the format.BlockSize bytes of plaintext.
+func (c *blockCache) setBlock(key blockKey, writeID format.WriteID, plaintext []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[key]
+	if entry == nil || entry.plaintext == nil {
+		entry = c.addLocked(key, entry)
+	}
+	entry.writeID, *entry.plaintext = writeID, [format.BlockSize]byte(plaintext)
+}
+
+// trim evicts all but keptCount blocks.
+func (c *blockCache) trim(keptCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.countBlocksLocked() > keptCount {
+		c.evictLocked(keptCount, true)
+	}
+	for c.lengths[queueEvicted] > keptCount {
+		c.removeOldestLocked(queueEvicted)
+	}
+}
+
+func (c *blockCache) findLocked(key blockKey) *cacheEntry {
+	if entry := c.entries[key]; entry != nil && entry.plaintext != nil {
+		return entry
+	}
+	return nil
+}
+
+func (c *blockCache) countBlocksLocked() int {
+	return c.lengths[queueRecent] + c.lengths[queueFrequent]
+}
+
+// addLocked takes the key's entry in queueEvicted, or nil.
+func (c *blockCache) addLocked(key blockKey, entry *cacheEntry) *cacheEntry {
+	queue := queueRecent
+	if entry != nil {
+		queue = queueFrequent
+		c.unlinkLocked(entry)
+	}
+	var plaintext *[format.BlockSize]byte
+	var spare *cacheEntry
+	if c.countBlocksLocked() < c.capacity {
+		plaintext = new([format.BlockSize]byte)
 	} else {
-		c.blocks.Add(key, new(version))
+		plaintext, spare = c.evictLocked(c.capacity, entry != nil)
 	}
+	if entry == nil {
+		if entry = spare; entry == nil {
+			entry = new(cacheEntry)
+		}
+		entry.key, c.entries[key] = key, entry
+	}
+	entry.plaintext = plaintext
+	c.linkLocked(entry, queue)
+	return entry
+}
+
+// evictLocked returns the memory of one block, and an unused entry or nil. queueRecent keeps a quarter of capacity. With as
+// many evicted keys as blocks, any working set that fits replaces the previous one.
+func (c *blockCache) evictLocked(capacity int, isForFrequent bool) (plaintext *[format.BlockSize]byte, spare *cacheEntry) {
+	recentCount, recentLimit := c.lengths[queueRecent], capacity/4
+	if recentCount == 0 || recentCount < recentLimit || recentCount == recentLimit && isForFrequent {
+		spare = c.removeOldestLocked(queueFrequent)
+		return spare.plaintext, spare
+	}
+	oldest := c.queues[queueRecent].previous
+	plaintext, oldest.plaintext = oldest.plaintext, nil
+	c.unlinkLocked(oldest)
+	if c.linkLocked(oldest, queueEvicted); c.lengths[queueEvicted] > c.capacity {
+		spare = c.removeOldestLocked(queueEvicted)
+	}
+	return plaintext, spare
+}
+
+func (c *blockCache) removeOldestLocked(queue int) *cacheEntry {
+	oldest := c.queues[queue].previous
+	c.unlinkLocked(oldest)
+	delete(c.entries, oldest.key)
+	return oldest
+}
+
+func (c *blockCache) linkLocked(entry *cacheEntry, queue int) {
+	sentinel := &c.queues[queue]
+	entry.queue, entry.previous, entry.next = queue, sentinel, sentinel.next
+	entry.next.previous, sentinel.next = entry, entry
+	c.lengths[queue]++
+}
+
+func (c *blockCache) unlinkLocked(entry *cacheEntry) {
+	entry.previous.next, entry.next.previous = entry.next, entry.previous
+	c.lengths[entry.queue]--
 }
 
 // recordUse counts a read of the blocks first to end-1 as a use of those that are cached.
 func (f *file) recordUse(first, end uint64) {
 	for index := first; index < min(end, first+maxCachedBlocks); index++ {
-		f.engine.blocks.useBlock(f.getBlockKey(index))
+		f.engine.blocks.useBlock(f.getBlockKey(index), nil)
 	}
 }
 
@@ -90,13 +211,8 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 
 	for _, written := range extents {
 		end := written.FirstBlock + uint64(written.BlockCount)
-		for index := end - min(uint64(written.BlockCount), maxCachedBlocks); index < end; index++ {
-			if plaintext, ok := d.blocks[index]; ok {
-				if d.aliasesData {
-					plaintext = slices.Clone(plaintext)
-				}
-				f.engine.blocks.setBlock(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: plaintext})
-			}
+		for _, cached := range d.blocks.getRange(end-min(uint64(written.BlockCount), maxCachedBlocks), end) {
+			f.engine.blocks.setBlock(f.getBlockKey(cached.index), format.WriteID(written.WriteId), cached.plaintext)
 		}
 	}
 }

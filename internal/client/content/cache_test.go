@@ -11,10 +11,10 @@ import (
 // writeCachedBlock accesses the cache as a small write does, and reports whether the block was cached.
 func writeCachedBlock(cache *blockCache, index uint64) bool {
 	key := blockKey{index: index}
-	_, wasCached := cache.useBlock(key)
-	cache.setBlock(key, block{})
-	cache.peekBlock(key)
-	cache.setBlock(key, block{writeID: format.WriteID{1}})
+	_, wasCached := cache.useBlock(key, nil)
+	cache.setBlock(key, format.WriteID{}, newPlaintext())
+	cache.peekVersion(key)
+	cache.setBlock(key, format.WriteID{1}, newPlaintext())
 	return wasCached
 }
 
@@ -26,10 +26,10 @@ func TestBlockCacheKeepsRepeatedlyUsedBlock(t *testing.T) {
 	for index := range uint64(10 * capacity) {
 		writeCachedBlock(cache, 1+index)
 	}
-	cached, ok := cache.peekBlock(blockKey{})
+	writeID, ok := cache.peekVersion(blockKey{})
 	require.True(t, ok)
-	require.Equal(t, format.WriteID{1}, cached.writeID)
-	require.Equal(t, capacity, cache.blocks.Len())
+	require.Equal(t, format.WriteID{1}, writeID)
+	require.Equal(t, capacity, cache.countBlocksLocked())
 }
 
 func TestBlockCacheAdoptsNewWorkingSet(t *testing.T) {

@@ -94,6 +94,7 @@ func (c *combiner) serveTerm(ctx, termContext context.Context, grant *wire.Grant
 // commitBatch returns the next grant, which is empty if there is no batch yet, or nil to end the term.
 func (c *combiner) commitBatch(ctx context.Context, grant *wire.Grant) *wire.Grant {
 	t := &transaction{file: c.file, operation: c.operation, retrier: c.file.Volume.NewRetrier()}
+	defer t.buffers.release()
 	result, err := t.commitGrant(ctx, c.lease, grant, c.openBatch(ctx, grant.Batch))
 	if c.hasDraft = !result.isApplied; result.isApplied {
 		c.operation = c.operation.NewSuccessor()

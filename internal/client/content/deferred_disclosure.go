@@ -49,10 +49,7 @@ func (t *transaction) uploadPrefix(ctx context.Context, start *base) (isLeaseHel
 		if err != nil {
 			return false, err
 		}
-		prefix := upload{file: f, keys: keys, blocks: make(map[uint64][]byte, blockCount), commit: request, lease: t.lease}
-		for index := getBlockIndex(start.state.Size); len(prefix.blocks) < blockCount; index++ {
-			prefix.blocks[index] = d.blocks[index]
-		}
+		prefix := upload{file: f, keys: keys, blocks: d.blocks[:blockCount], commit: request, lease: t.lease}
 		prefix.assignExtents()
 		if err := prefix.putBlocks(ctx); err != nil {
 			return false, err

@@ -30,7 +30,7 @@ func (t *transaction) applyToCurrentBase(ctx context.Context) (outcome, error) {
 		if err != nil {
 			return outcome{}, err
 		}
-		start, err := t.file.loadBase(ctx, t.mutations, current, fetchNormal)
+		start, err := t.loadBase(ctx, t.mutations, current, fetchNormal)
 		if err != nil {
 			return outcome{}, err
 		}

@@ -1,8 +1,6 @@
 package content
 
 import (
-	"maps"
-
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -14,9 +12,8 @@ type draft struct {
 	length int64
 	// blocks holds the plaintext of each block to write. It can alias a mutation's data, so a block
 	// is replaced and never modified.
-	blocks map[uint64][]byte
-	// aliasesData is set if any block does.
-	aliasesData bool
+	blocks  blockList
+	buffers *blockBuffers
 	// truncatedBlockCount is the lowest block count that a truncate set, or 0.
 	truncatedBlockCount uint64
 	// hasEdge is set if the commit must write the edge block and reseal the length.
@@ -27,8 +24,8 @@ type draft struct {
 	appliedCount int
 }
 
-func newDraft(base *base) *draft {
-	return &draft{base: base, length: base.state.Size, blocks: map[uint64][]byte{}}
+func newDraft(base *base, buffers *blockBuffers) *draft {
+	return &draft{base: base, length: base.state.Size, buffers: buffers}
 }
 
 // apply adds a mutation and returns the offset at which it took effect. After an error the draft is
@@ -75,14 +72,15 @@ func (d *draft) write(m mutation) error {
 			return err
 		}
 	}
-	d.blocks[first], d.blocks[last] = firstBlock, lastBlock
+	written := d.blocks.replaceRange(first, last+1)
+	written[0].plaintext, written[last-first].plaintext = firstBlock, lastBlock
 	for index := first + 1; index < last; index++ {
-		d.blocks[index], d.aliasesData = data[getBlockOffset(index)-offset:][:format.BlockSize], true
+		written[index-first].plaintext = data[getBlockOffset(index)-offset:][:format.BlockSize]
 	}
 	if last >= getBlockIndex(d.length) {
 		d.length, d.hasEdge = max(d.length, end), true
 		if edge := getBlockIndex(d.length); edge > last {
-			d.blocks[edge] = newPlaintext()
+			d.blocks.setPlaintext(edge, d.buffers.copyPadded(nil))
 		}
 	}
 	return nil
@@ -90,31 +88,33 @@ func (d *draft) write(m mutation) error {
 
 // mergeBlock returns a copy of a block with the overlapping part of a write applied.
 func (d *draft) mergeBlock(index uint64, data []byte, offset int64) ([]byte, error) {
-	merged, start := newPlaintext(), getBlockOffset(index)
+	var old []byte
+	start := getBlockOffset(index)
 	// The edge block is required even if data covers all of its bytes. Otherwise servers that withhold it would learn
 	// from the outcome where the file ends in it.
 	if index == getBlockIndex(d.length) || offset > start || offset+int64(len(data)) < min(start+format.BlockSize, d.length) {
-		old, err := d.getBlock(index)
-		if err != nil {
+		var err error
+		if old, err = d.getBlock(index); err != nil {
 			return nil, err
 		}
-		copy(merged, old)
 	}
+	merged := d.buffers.copyPadded(old)
 	copyOverlap(merged, start, data, offset)
 	return merged, nil
 }
 
 func (d *draft) truncate(length int64) error {
-	edge, edgeBlock := getBlockIndex(length), newPlaintext()
+	var kept []byte
+	edge := getBlockIndex(length)
 	if keptCount := length - getBlockOffset(edge); keptCount > 0 {
 		old, err := d.getBlock(edge)
 		if err != nil {
 			return err
 		}
-		copy(edgeBlock[:keptCount], old)
+		kept = old[:min(int(keptCount), len(old))]
 	}
-	maps.DeleteFunc(d.blocks, func(index uint64, _ []byte) bool { return index > edge })
-	d.blocks[edge], d.length, d.hasEdge = edgeBlock, length, true
+	d.blocks = append(d.blocks[:d.blocks.countBelow(edge)], block{index: edge, plaintext: d.buffers.copyPadded(kept)})
+	d.length, d.hasEdge = length, true
 	if d.truncatedBlockCount == 0 || edge < d.truncatedBlockCount {
 		d.truncatedBlockCount = edge + 1
 	}
@@ -123,11 +123,11 @@ func (d *draft) truncate(length int64) error {
 
 // getBlock returns the current plaintext of a boundary block, or nil for a hole.
 func (d *draft) getBlock(index uint64) ([]byte, error) {
-	if plaintext, ok := d.blocks[index]; ok {
-		return plaintext, nil
+	if found, ok := d.blocks.findBlock(index); ok {
+		return found.plaintext, nil
 	}
 	if d.truncatedBlockCount != 0 && index >= d.truncatedBlockCount {
 		return nil, nil
 	}
-	return d.base.blocks[index].plaintext, d.base.damage[index]
+	return d.base.blocks.getPlaintext(index), d.base.damage[index]
 }

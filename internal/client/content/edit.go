@@ -44,7 +44,8 @@ func (d *draft) edit(m mutation) error {
 			return err
 		}
 	}
-	d.blocks[index], d.hasEdge = edited, d.hasEdge || index == edge
+	d.blocks.setPlaintext(index, edited)
+	d.hasEdge = d.hasEdge || index == edge
 	return nil
 }
 

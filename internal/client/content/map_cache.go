@@ -72,9 +72,7 @@ func (c *mapCache) predictExtents(f *file, first, end uint64) (extents []extent,
 	for start, count := range format.SplitRange(first, end-first, regionBlocks) {
 		region := c.getRegion(f, start)
 		isPredicted = isPredicted && region.isComplete && region.missingConfirmations == 0
-		for _, piece := range clipExtents(region.extents, start, start+count) {
-			extents = appendBlock(extents, piece)
-		}
+		extents = appendClipped(extents, region.extents, start, start+count)
 		if !region.isComplete {
 			if region.missCount++; region.missCount%2 == 0 {
 				regionsToLoad = append(regionsToLoad, start/regionBlocks)
@@ -140,14 +138,15 @@ func (c *mapCache) evictRegions(keptBytes int64) {
 
 // applyUpdate applies the part of an update that lies in the region: the blocks first to end-1.
 func (r *mapRegion) applyUpdate(update mapUpdate, first, end uint64) {
-	extents, isWhole := clipExtents(update.extents, first, end), end-first == regionBlocks
+	var updated, cached [4]extent
+	extents, isWhole := appendClipped(updated[:0], update.extents, first, end), end-first == regionBlocks
 	isOvertaken := update.generation < r.generation
 	switch {
 	case !update.isObserved:
 		// A commit of this client always applies.
 	case r.isComplete && isOvertaken, !r.isComplete && !isWhole:
 		return // The lookup is older than the region, or too small to complete it.
-	case r.isComplete && slices.Equal(extents, clipExtents(r.extents, first, end)):
+	case r.isComplete && slices.Equal(extents, appendClipped(cached[:0], r.extents, first, end)):
 		r.missingConfirmations = max(r.missingConfirmations-1, 0)
 		return
 	case r.isComplete:
@@ -170,9 +169,9 @@ func replaceExtents(extents []extent, first, end uint64, inserted []extent) []ex
 	low := sort.Search(len(extents), func(position int) bool { return extents[position].end >= first })
 	high := sort.Search(len(extents), func(position int) bool { return extents[position].first > end })
 	// Adjacent extents are included, so that the pieces of one write merge as they do in a lookup.
-	merged := clipExtents(extents[low:high], 0, first)
-	for _, next := range slices.Concat(inserted, clipExtents(extents[low:high], end, math.MaxUint64)) {
-		merged = appendBlock(merged, next)
-	}
+	var storage [4]extent
+	merged := appendClipped(storage[:0], extents[low:high], 0, first)
+	merged = appendClipped(merged, inserted, first, end)
+	merged = appendClipped(merged, extents[low:high], end, math.MaxUint64)
 	return slices.Replace(extents, low, high, merged...)
 }

@@ -34,21 +34,25 @@ func (f *file) predictMap(ranges ...*wire.BlockRange) *blockMap {
 		if !isPredicted {
 			return nil
 		}
-		predicted.extents = append(predicted.extents, extents...)
+		if len(predicted.extents) > 0 {
+			extents = append(predicted.extents, extents...)
+		}
+		predicted.extents = extents
 	}
 	return predicted
 }
 
-// predictBase fetches the base of mutations by the cached map, without a lookup. It returns nil if there is
+// predictBase fetches the base by the cached map, without a lookup. It returns nil if there is
 // no prediction, or the predicted versions cannot be read at once.
-func (f *file) predictBase(ctx context.Context, mutations []mutation) (*base, error) {
+func (t *transaction) predictBase(ctx context.Context) (*base, error) {
+	f, mutations := t.file, t.mutations
 	predicted := f.predictMap(getBaseRanges(mutations)...)
 	if predicted == nil || !areExtensionsAtEnd(mutations, predicted.state.Size) {
 		return nil, nil
 	}
 	result, extents := newBase(mutations, predicted)
 	var err error
-	if result.blocks, err = f.getBlocks(ctx, extents, fetchPredicted); isMisprediction(err) {
+	if result.blocks, err = f.getBlocks(ctx, &t.buffers, extents, fetchPredicted); isMisprediction(err) {
 		f.engine.maps.recordMisprediction(f, result.indices)
 		return nil, nil
 	}

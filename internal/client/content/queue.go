@@ -143,7 +143,7 @@ func (t *transaction) commitGrant(ctx context.Context, held *lease, grant *wire.
 	if len(t.mutations) > 1 {
 		current = nil // It has only the first and last block of the submitted range.
 	}
-	start, err := t.file.loadBase(ctx, mutations, current, fetchUrgent)
+	start, err := t.loadBase(ctx, mutations, current, fetchUrgent)
 	if err != nil {
 		return outcome{}, err
 	}

@@ -120,9 +120,11 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 	first, last, extents, buffer, offset := plan.first, plan.last, plan.extents, plan.buffer, plan.offset
 	clear(buffer)
 	if last-first < maxCachedBlocks {
-		blocks, err := f.getBlocks(ctx, extents, fetchNormal)
-		for index, found := range blocks {
-			copyOverlap(buffer, offset, found.plaintext, getBlockOffset(index))
+		var buffers blockBuffers
+		defer buffers.release()
+		blocks, err := f.getBlocks(ctx, &buffers, extents, fetchNormal)
+		for _, found := range blocks {
+			copyOverlap(buffer, offset, found.plaintext, getBlockOffset(found.index))
 		}
 		return err
 	}
@@ -140,30 +142,27 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 	return err
 }
 
-// getBlocks returns the blocks of extents by index, through the cache.
-func (f *file) getBlocks(ctx context.Context, extents []extent, mode fetchMode) (map[uint64]block, error) {
-	cache := f.engine.blocks
-	blocks := make(map[uint64]block, len(extents))
+// getBlocks returns the blocks of ascending extents, through the cache.
+func (f *file) getBlocks(ctx context.Context, buffers *blockBuffers, extents []extent, mode fetchMode) (blockList, error) {
+	cache, blocks := f.engine.blocks, make(blockList, 0, countBlocks(extents))
 	var missing []extent
 	for _, whole := range extents {
 		for index := whole.first; index < whole.end; index++ {
-			found, ok := cache.peekBlock(f.getBlockKey(index))
-			if !ok || found.writeID != whole.writeID {
-				found = block{writeID: whole.writeID, plaintext: newPlaintext()}
+			plaintext := buffers.acquireBuffer()
+			if blocks = append(blocks, block{index, whole.writeID, plaintext}); !cache.copyVersion(f.getBlockKey(index), whole.writeID, plaintext) {
 				missing = appendBlock(missing, whole.getPiece(index, 1))
 			}
-			blocks[index] = found
 		}
 	}
 	if len(missing) == 0 {
 		return blocks, nil
 	}
-	if err := f.fetchBlocks(ctx, missing, mode, func(index uint64) []byte { return blocks[index].plaintext }); err != nil {
+	if err := f.fetchBlocks(ctx, missing, mode, blocks.getPlaintext); err != nil {
 		return nil, err
 	}
-	for _, fetched := range missing {
-		for index := fetched.first; index < fetched.end; index++ {
-			cache.setBlock(f.getBlockKey(index), blocks[index])
+	for _, whole := range missing {
+		for _, fetched := range blocks.getRange(whole.first, whole.end) {
+			cache.setBlock(f.getBlockKey(fetched.index), fetched.writeID, fetched.plaintext)
 		}
 	}
 	return blocks, nil

@@ -71,7 +71,7 @@ func (f *file) waitForEdgeLease(ctx context.Context, firstBlock uint64) {
 	if state == nil || firstBlock != state.getEdgeIndex() {
 		return
 	}
-	if cached, ok := f.engine.blocks.peekBlock(f.getBlockKey(firstBlock)); ok && cached.writeID == state.edgeWriteID {
+	if f.engine.blocks.copyVersion(f.getBlockKey(firstBlock), state.edgeWriteID, nil) {
 		f.store.leases.WaitForLease(ctx, getLeasedObject(f.ID))
 	}
 }

@@ -53,8 +53,8 @@ func (f *file) requestBlocks(request *wire.LookupRequest) {
 	request.Relay = wire.RelayMode_RELAY_BLOCKS
 	for _, blocks := range ranges {
 		for index := range uint64(blocks.BlockCount) {
-			if found, ok := engine.blocks.peekBlock(f.getBlockKey(blocks.FirstBlock + index)); ok {
-				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: found.writeID[:]})
+			if writeID, ok := engine.blocks.peekVersion(f.getBlockKey(blocks.FirstBlock + index)); ok {
+				request.Cached = append(request.Cached, &wire.BlockVersion{BlockIndex: blocks.FirstBlock + index, WriteId: writeID[:]})
 			}
 		}
 	}
@@ -80,12 +80,12 @@ func (f *file) transferCommit(ctx context.Context, request *wire.CommitRequest) 
 // cacheRelayedBlocks decrypts the blocks that came with a map into the cache. One that fails
 // authentication is dropped, so it is read from the replicas, which finds and reports the bad copy.
 func (f *file) cacheRelayedBlocks(current *blockMap, reply *wire.LookupResponse) {
-	engine, keys := f.engine, f.GetKeys()
+	var buffers blockBuffers
+	defer buffers.release()
 	for _, sealed := range reply.Blocks {
-		version := current.getVersion(sealed.BlockIndex)
-		opened := block{writeID: version.writeID, plaintext: newPlaintext()}
-		if version.openBlock(keys, opened.plaintext, sealed.Data, sealed.BlockIndex) == nil {
-			engine.blocks.setBlock(f.getBlockKey(sealed.BlockIndex), opened)
+		version, plaintext := current.getVersion(sealed.BlockIndex), buffers.acquireBuffer()
+		if version.openBlock(f.GetKeys(), plaintext, sealed.Data, sealed.BlockIndex) == nil {
+			f.engine.blocks.setBlock(f.getBlockKey(sealed.BlockIndex), version.writeID, plaintext)
 		}
 	}
 }

@@ -13,14 +13,14 @@ import (
 // resealBlocks stores the same plaintext again, under the newest key epoch and one write ID for each run
 // of consecutive blocks. It fails with Conflict if any of the blocks has changed or is contended.
 func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []extent, allowTrashed bool) error {
-	blocks := map[uint64][]byte{}
+	var blocks blockList
 	var readSet []*wire.BlockVersion
 	for _, old := range extents {
 		for index := old.first; index < old.end; index++ {
-			blocks[index], readSet = newPlaintext(), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
+			blocks, readSet = append(blocks, block{index: index, plaintext: newPlaintext()}), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
 		}
 	}
-	if err := f.fetchBlocks(ctx, extents, fetchNormal, func(index uint64) []byte { return blocks[index] }); err != nil {
+	if err := f.fetchBlocks(ctx, extents, fetchNormal, blocks.getPlaintext); err != nil {
 		return err
 	}
 	op, err := f.BeginOperation(ctx, session.AcceptAnySession) // A reseal changes no plaintext, so it depends on no lock.
@@ -35,7 +35,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 		if err := transfer.putBlocks(ctx); err != nil {
 			return err
 		}
-		if blocks[state.getEdgeIndex()] != nil {
+		if blocks.getPlaintext(state.getEdgeIndex()) != nil {
 			request.Edge = newEdgeChange(transfer.keys, state.Size, request.Extents)
 			request.Edge.ExpectedWriteId = state.edgeWriteID[:]
 		}
@@ -58,12 +58,12 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 
 // updateCachedBlocks replaces the cached versions of resealed blocks, on which the client's next write
 // would conflict.
-func (f *file) updateCachedBlocks(extents []*wire.Extent, blocks map[uint64][]byte) {
+func (f *file) updateCachedBlocks(extents []*wire.Extent, blocks blockList) {
 	cache := f.engine.blocks
 	for _, written := range extents {
 		for index := written.FirstBlock; index < written.FirstBlock+uint64(written.BlockCount); index++ {
-			if _, ok := cache.peekBlock(f.getBlockKey(index)); ok {
-				cache.setBlock(f.getBlockKey(index), block{writeID: format.WriteID(written.WriteId), plaintext: blocks[index]})
+			if _, ok := cache.peekVersion(f.getBlockKey(index)); ok {
+				cache.setBlock(f.getBlockKey(index), format.WriteID(written.WriteId), blocks.getPlaintext(index))
 			}
 		}
 	}

@@ -42,7 +42,7 @@ func (f *file) isCached(plan readPlan) bool {
 	}
 	for _, whole := range plan.extents {
 		for index := whole.first; index < whole.end; index++ {
-			if found, ok := f.engine.blocks.peekBlock(f.getBlockKey(index)); !ok || found.writeID != whole.writeID {
+			if !f.engine.blocks.copyVersion(f.getBlockKey(index), whole.writeID, nil) {
 				return false
 			}
 		}

@@ -109,9 +109,7 @@ func (s *Store) getFile(id format.FileID) *file {
 
 // TrimCaches frees all but the most used blocks and files, for a client that has become idle.
 func (s *Store) TrimCaches() {
-	cache := s.engine.blocks
-	cache.blocks.Resize(min(session.IdleCacheEntries, cache.capacity))
-	cache.blocks.Resize(cache.capacity)
+	s.engine.blocks.trim(session.IdleCacheEntries)
 	s.engine.maps.trim(session.IdleCacheEntries * regionBytes)
 	session.TrimCache(s.files)
 	s.volume.TrimFiles()

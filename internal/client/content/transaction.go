@@ -53,6 +53,8 @@ type transaction struct {
 	hasYielded bool
 	// lease is set while this client holds the file's lease.
 	lease *lease
+	// buffers holds the bases and drafts.
+	buffers blockBuffers
 }
 
 // outcome is what the shard answered. The zero value means that the operation is still pending.
@@ -84,6 +86,7 @@ func (t *transaction) run(ctx context.Context) (offset int64, err error) {
 			return 0, err
 		}
 	}
+	defer t.buffers.release()
 	t.enableNameCheck()
 	if err := t.checkMode(ctx); err != nil {
 		return 0, err
@@ -188,7 +191,7 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 		return nil, nil
 	}
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
-		if cached := t.file.getCachedBase(t.mutations); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
+		if cached := t.getCachedBase(); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
 			return cached, nil
 		}
 	}
@@ -197,10 +200,10 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	if first.kind == kindAppend || first.kind == kindTruncate && isShared {
 		return nil, nil
 	}
-	if predicted, err := t.file.predictBase(ctx, t.mutations); predicted != nil || err != nil {
+	if predicted, err := t.predictBase(ctx); predicted != nil || err != nil {
 		return predicted, err
 	}
-	return t.file.loadBase(ctx, t.mutations, nil, fetchNormal)
+	return t.loadBase(ctx, t.mutations, nil, fetchNormal)
 }
 
 // attemptCommit runs steps 2 to 4 of the package comment: it applies the client's mutations and then the
@@ -248,7 +251,7 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 // buildDraft also returns the draft's commit, without extents and edge. A queued mutation that fails is
 // left out; its own client then runs it and sees the error.
 func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []mutation) (*draft, *wire.CommitRequest, error) {
-	d, request := newDraft(start), t.file.newCommit(t.operation, start.getReadSet())
+	d, request := newDraft(start, &t.buffers), t.file.newCommit(t.operation, start.getReadSet())
 	request.ExpectedGeneration, request.ExpectedFreezes = t.condition.plaintextGeneration, t.expectedFreezes
 	request.AllowOwnChanges = t.condition.allowsOwnChanges && t.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3)
 	request.RequiredGeneration = t.requiredGeneration

@@ -12,7 +12,7 @@ import (
 func TestPathOfAnAppendDependsOnItsBlockCount(t *testing.T) {
 	f := newOfflineFile()
 	f.lastState.Store(&fileState{Info: Info{BlockCount: 1}})
-	f.engine.blocks.setBlock(f.getBlockKey(0), block{plaintext: newPlaintext()})
+	f.engine.blocks.setBlock(f.getBlockKey(0), format.WriteID{}, newPlaintext())
 	data := make([]byte, maxOptimisticAppendSize+format.BlockSize)
 	for size, expected := range map[int]bool{
 		maxOptimisticAppendSize - format.BlockSize: true,

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -47,7 +46,7 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d
 type upload struct {
 	file   *file
 	keys   *session.FileKeys
-	blocks map[uint64][]byte
+	blocks blockList
 	commit *wire.CommitRequest
 	// lease, if not nil, is told of each stored fragment.
 	lease *lease
@@ -55,13 +54,12 @@ type upload struct {
 
 // assignExtents gives each run of consecutive blocks a fresh write ID.
 func (u *upload) assignExtents() {
-	var runs []extent
-	for _, index := range slices.Sorted(maps.Keys(u.blocks)) {
-		runs = appendBlock(runs, extent{first: index, end: index + 1})
-	}
-	for _, run := range runs {
-		writeID := format.NewWriteID()
-		u.commit.Extents = append(u.commit.Extents, &wire.Extent{FirstBlock: run.first, BlockCount: uint32(run.end - run.first), WriteId: writeID[:], KeyEpoch: u.keys.Epoch})
+	for position, written := range u.blocks {
+		if position == 0 || u.blocks[position-1].index+1 != written.index {
+			writeID := format.NewWriteID()
+			u.commit.Extents = append(u.commit.Extents, &wire.Extent{FirstBlock: written.index, WriteId: writeID[:], KeyEpoch: u.keys.Epoch})
+		}
+		u.commit.Extents[len(u.commit.Extents)-1].BlockCount++
 	}
 }
 
@@ -90,9 +88,7 @@ func (u *upload) putBlocks(ctx context.Context) error {
 
 // putBoundary puts only the blocks outside interior, which an earlier attempt has stored.
 func (u *upload) putBoundary(ctx context.Context, interior *wire.Extent) error {
-	for offset := range uint64(interior.BlockCount) {
-		delete(u.blocks, interior.FirstBlock+offset)
-	}
+	u.blocks = slices.Concat(u.blocks[:u.blocks.countBelow(interior.FirstBlock)], u.blocks[u.blocks.countBelow(interior.FirstBlock+uint64(interior.BlockCount)):])
 	u.assignExtents()
 	if err := u.putBlocks(ctx); err != nil {
 		return err
@@ -122,10 +118,10 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 
 // appendSealed seals blocks into the spare capacity of sealed.
 func (u *upload) appendSealed(sealed []byte, blocks extent) []byte {
-	for index := blocks.first; index < blocks.end; index++ {
+	for _, written := range u.blocks.getRange(blocks.first, blocks.end) {
 		start := len(sealed)
 		sealed = sealed[:start+format.SealedBlockSize]
-		u.keys.SealBlock(sealed[start:], u.blocks[index], index, blocks.writeID)
+		u.keys.SealBlock(sealed[start:], written.plaintext, written.index, blocks.writeID)
 	}
 	return sealed
 }

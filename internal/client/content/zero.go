@@ -60,7 +60,7 @@ func (d *draft) zero(m mutation) error {
 		indices = append(indices, edge)
 	}
 	for _, index := range indices {
-		if _, isStored := d.base.blocks[index]; !isStored {
+		if _, isStored := d.base.blocks.findBlock(index); !isStored {
 			continue
 		}
 		zeroed, start := newPlaintext(), getBlockOffset(index)
@@ -72,14 +72,14 @@ func (d *draft) zero(m mutation) error {
 			copy(zeroed, old)
 			clear(zeroed[min(max(m.offset-start, 0), format.BlockSize):min(max(end-start, 0), format.BlockSize)])
 		}
-		d.blocks[index] = zeroed
+		d.blocks.setPlaintext(index, zeroed)
 	}
 	if holeEnd := min(last, edge); first+1 < holeEnd {
 		d.hole = &wire.BlockRange{FirstBlock: first + 1, BlockCount: uint32(holeEnd - first - 1)}
 	}
 	if m.mayExtend && end > d.length {
 		if d.length = end; getBlockIndex(end) > edge {
-			d.blocks[getBlockIndex(end)] = newPlaintext()
+			d.blocks.setPlaintext(getBlockIndex(end), newPlaintext())
 		}
 	}
 	return nil
