@@ -8,26 +8,34 @@ import (
 
 type timerKey struct{}
 
-// timerContext creates its runtime timer only once Done is called. A caller that waits through GetEndSignals needs none.
-type timerContext struct {
+// Context is the result of WithTimeout. It creates its runtime timer only once Done is called, so a Waiter needs none.
+type Context struct {
 	context.Context
 	timer Timer
 
 	mutex sync.Mutex
-	// err is set once Err has seen the end, or by stop.
+	// err is set once Err has seen the end, or by Cancel.
 	err error
 	// cancelable is nil until the first wait. Value hides it, so that derived contexts take their error from Err.
 	cancelable context.Context
 	cancel     context.CancelFunc
 	expiry     *time.Timer
+	// waiter, if not nil, is signalled at the end.
+	waiter *Waiter
 }
 
 // WithTimeout returns a context that ends with context.DeadlineExceeded after timeout without progress. With a negative
 // timeout it ends only with parent, but still records progress. The context's Deadline is that of parent.
 func WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	c := new(Context)
+	c.Initialize(parent, timeout)
+	return c, c.Cancel
+}
+
+// Initialize is WithTimeout for a zero Context that is part of another value.
+func (c *Context) Initialize(parent context.Context, timeout time.Duration) {
 	now := time.Now()
-	c := &timerContext{Context: parent, timer: Timer{parent: GetTimer(parent), timeout: timeout, startTime: now, progressTime: now}}
-	return c, c.stop
+	c.Context, c.timer = parent, Timer{parent: GetTimer(parent), timeout: timeout, startTime: now, progressTime: now}
 }
 
 // GetTimer returns the innermost Timer of ctx, or nil.
@@ -43,70 +51,66 @@ func GetDeadline(ctx context.Context) (deadline time.Time, hasDeadline bool) {
 	}
 	deadline, hasDeadline = ctx.Deadline()
 	for t := GetTimer(ctx); t != nil; t = t.parent {
-		if expiryTime := t.getExpiryTime(); time.Now().Before(expiryTime) && (!hasDeadline || expiryTime.Before(deadline)) {
+		if expiryTime := t.getExpiryTime(); time.Until(expiryTime) > 0 && (!hasDeadline || expiryTime.Before(deadline)) {
 			deadline, hasDeadline = expiryTime, true
 		}
 	}
 	return deadline, hasDeadline
 }
 
-// EndSignals replaces Done for a caller that has a timer of its own. The context can end only when Canceled, which may
-// be nil, is closed, or from ExpiryTime on unless that is zero. Err tells whether it has.
-type EndSignals struct {
-	// Canceled is not the parent's channel, because all the calls that select on one channel contend for its lock.
-	Canceled   <-chan struct{}
-	ExpiryTime time.Time
-}
-
-// GetEndSignals accepts any context.
-func GetEndSignals(ctx context.Context) EndSignals {
+// GetExpiryTime returns the time from which ctx can end without a signal to its Waiter, or zero. It accepts any context.
+func GetExpiryTime(ctx context.Context) time.Time {
 	if c := getExpiringContext(ctx); c != nil {
-		return EndSignals{c.getCancelable(false).Done(), c.timer.getExpiryTime()}
+		return c.timer.getExpiryTime()
 	}
-	return EndSignals{Canceled: ctx.Done()}
+	return time.Time{}
 }
 
 // getExpiringContext returns nil unless ctx itself is a result of WithTimeout that can expire.
-func getExpiringContext(ctx context.Context) *timerContext {
-	if c, ok := ctx.(*timerContext); ok && c.timer.timeout >= 0 {
+func getExpiringContext(ctx context.Context) *Context {
+	if c, ok := ctx.(*Context); ok && c.timer.timeout >= 0 {
 		return c
 	}
 	return nil
 }
 
-func (c *timerContext) Value(key any) any {
+// Value implements context.Context.
+func (c *Context) Value(key any) any {
 	if key == (timerKey{}) {
 		return &c.timer
 	}
 	return c.Context.Value(key)
 }
 
-func (c *timerContext) Done() <-chan struct{} { return c.getCancelable(true).Done() }
+// Done implements context.Context.
+func (c *Context) Done() <-chan struct{} { return c.getCancelable(true).Done() }
 
 // AfterFunc lets package context cancel derived contexts without a goroutine for each.
-func (c *timerContext) AfterFunc(f func()) (stop func() bool) {
+func (c *Context) AfterFunc(f func()) (stop func() bool) {
 	return context.AfterFunc(c.getCancelable(true), f)
 }
 
-func (c *timerContext) Err() error {
+// Err implements context.Context.
+func (c *Context) Err() error {
 	err := c.Context.Err()
 	if c.timer.timeout < 0 {
 		return err
 	}
-	if expiryTime := c.timer.getExpiryTime(); err == nil && !expiryTime.IsZero() && !time.Now().Before(expiryTime) {
+	if expiryTime := c.timer.getExpiryTime(); err == nil && !expiryTime.IsZero() && time.Until(expiryTime) <= 0 {
 		err = context.DeadlineExceeded
 	}
 	return c.recordEnd(err)
 }
 
-func (c *timerContext) stop() {
+// Cancel is the cancel function of WithTimeout.
+func (c *Context) Cancel() {
 	if c.timer.stop(); c.timer.timeout >= 0 {
 		_ = c.recordEnd(context.Canceled)
 	}
 }
 
 // recordEnd ends the context unless err is nil, and returns its first error.
-func (c *timerContext) recordEnd(err error) error {
+func (c *Context) recordEnd(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil || err == nil {
@@ -118,10 +122,21 @@ func (c *timerContext) recordEnd(err error) error {
 	if c.cancelable != nil {
 		c.cancel()
 	}
+	c.waiter.Signal()
 	return err
 }
 
-func (c *timerContext) getCancelable(needsTimer bool) context.Context {
+// replaceWaiter fails unless previous is the current waiter, or if the context has ended.
+func (c *Context) replaceWaiter(previous, next *Waiter) (isReplaced bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isReplaced = c.waiter == previous && c.err == nil; isReplaced {
+		c.waiter = next
+	}
+	return isReplaced
+}
+
+func (c *Context) getCancelable(needsTimer bool) context.Context {
 	if c.timer.timeout < 0 {
 		return c.Context
 	}
@@ -138,7 +153,7 @@ func (c *timerContext) getCancelable(needsTimer bool) context.Context {
 	return c.cancelable
 }
 
-func (c *timerContext) checkExpiry() {
+func (c *Context) checkExpiry() {
 	_ = c.Err()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -16,6 +16,8 @@ type Timer struct {
 	// The timeout counts from progressTime. creditTime is when that last advanced.
 	startTime, progressTime, creditTime time.Time
 	isStopped                           bool
+	// extension is added to timeout.
+	extension time.Duration
 	// delayed is the channel of WatchDelay until it is signalled, or nil.
 	delayed  chan struct{}
 	maxDelay time.Duration
@@ -28,7 +30,7 @@ func (t *Timer) getExpiryTime() time.Time {
 	if t.timeout < 0 || t.isStopped {
 		return time.Time{}
 	}
-	return t.progressTime.Add(t.timeout)
+	return t.progressTime.Add(t.timeout + t.extension)
 }
 
 func (t *Timer) stop() {
@@ -68,6 +70,13 @@ func (t *Timer) Advance(progressTime time.Time) {
 		outer.progressTime, outer.creditTime = outer.progressTime.Add(min(credit, now.Sub(outer.progressTime))), now
 		outer.mutex.Unlock()
 	}
+}
+
+// ExtendToNow excludes the time since the last progress from the timeout, for a call that has not been driven meanwhile. It is no progress.
+func (t *Timer) ExtendToNow() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.extension = time.Since(t.progressTime)
 }
 
 // Restart moves the start time to the last progress, for a call that has waited before the request that it sends next.

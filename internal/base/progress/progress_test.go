@@ -2,6 +2,7 @@ package progress_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,31 +57,57 @@ func TestDoneIsClosedIfFirstCalledAfterTheEnd(t *testing.T) {
 		progress.GetTimer(ctx).Advance(time.Now())
 		start := time.Now()
 		<-ctx.Done()
-		<-progress.GetEndSignals(ctx).Canceled
+		progress.NewWaiter().Wait(ctx, time.Time{})
 		require.Zero(t, time.Since(start))
 		cancel()
 		require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
 	})
 }
 
-func TestEndSignalsShareNoChannelWithParent(t *testing.T) {
-	parent, cancelParent := context.WithCancel(t.Context())
-	ctx, cancel := progress.WithTimeout(parent, time.Hour)
-	defer cancel()
-	signals := progress.GetEndSignals(ctx)
-	require.NotEqual(t, parent.Done(), signals.Canceled)
-	cancelParent()
-	<-signals.Canceled
-	require.ErrorIs(t, ctx.Err(), context.Canceled)
+func TestWaiterReturnsWhenTheParentEnds(t *testing.T) {
+	for _, earlierWaitCount := range []int{0, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			parent, cancelParent := context.WithCancel(t.Context())
+			ctx, cancel := progress.WithTimeout(parent, time.Hour)
+			defer cancel()
+			waiter := progress.NewWaiter()
+			defer waiter.Close()
+			for range earlierWaitCount {
+				waiter.Signal()
+				waiter.Wait(ctx, time.Time{})
+			}
+			time.AfterFunc(time.Second, cancelParent)
+			start := time.Now()
+			waiter.Wait(ctx, progress.GetExpiryTime(ctx))
+			require.Equal(t, time.Second, time.Since(start))
+			require.ErrorIs(t, ctx.Err(), context.Canceled)
+		})
+	}
 }
 
-func TestEndSignalsNeedNoTimer(t *testing.T) {
-	parent := t.Context()
+func TestCancelEndsEveryWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := progress.WithTimeout(t.Context(), time.Hour)
+		time.AfterFunc(time.Second, cancel)
+		start := time.Now()
+		var group sync.WaitGroup
+		for range 3 {
+			group.Go(func() { progress.NewWaiter().Wait(ctx, time.Time{}) })
+		}
+		group.Wait()
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}
+
+func TestWaitAllocatesNothing(t *testing.T) {
+	parent, waiter := t.Context(), progress.NewWaiter()
+	defer waiter.Close()
 	allocationCount := testing.AllocsPerRun(100, func() {
 		ctx, cancel := progress.WithTimeout(parent, time.Hour)
 		progress.GetDeadline(ctx)
-		progress.GetEndSignals(ctx)
+		waiter.Signal()
+		waiter.Wait(ctx, progress.GetExpiryTime(ctx))
 		cancel()
 	})
-	require.LessOrEqual(t, allocationCount, 5.0, "two contexts, their cancel functions and one channel")
+	require.LessOrEqual(t, allocationCount, 2.0, "the context and its cancel function")
 }

@@ -127,12 +127,12 @@ func newBase(mutations []mutation, current *blockMap) (result *base, extents []e
 func (t *transaction) fetchBase(ctx context.Context, mutations []mutation, current *blockMap, mode fetchMode) (*base, error) {
 	result, extents := newBase(mutations, current)
 	var err error
-	if result.blocks, err = t.file.getBlocks(ctx, &t.buffers, extents, mode); !errcode.IsDamage(err) {
+	if result.blocks, err = t.file.getBlocks(ctx, &t.buffers, extents, mode, nil); !errcode.IsDamage(err) {
 		return result, err
 	}
 	result.damage = map[uint64]error{}
 	for _, single := range extents {
-		blocks, err := t.file.getBlocks(ctx, &t.buffers, []extent{single}, mode)
+		blocks, err := t.file.getBlocks(ctx, &t.buffers, []extent{single}, mode, nil)
 		if errcode.IsDamage(err) {
 			result.damage[single.first] = err
 		} else if err != nil {

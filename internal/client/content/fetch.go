@@ -24,9 +24,24 @@ const (
 )
 
 // fetchBlocks decrypts each block of the ascending extents into getDestination(index). It sends one
-// request per window.
-func (f *file) fetchBlocks(ctx context.Context, extents []extent, mode fetchMode, getDestination func(index uint64) []byte) error {
-	var windows [][]extent
+// request per window, unless speculation, which may be nil, has sent that.
+func (f *file) fetchBlocks(ctx context.Context, extents []extent, mode fetchMode, speculation *speculativeRead, getDestination func(index uint64) []byte) error {
+	windows := splitWindows(extents)
+	speculation.retainFetches(windows)
+	return session.RunParallel(ctx, windows, func(ctx context.Context, pieces []extent) error {
+		verify := func(sealed []byte) error { return f.openBlocks(pieces, sealed, getDestination) }
+		if err := f.fetchPieces(ctx, pieces, mode, speculation, verify); err != nil {
+			return fmt.Errorf("read blocks [%d, %d) of file %v: %w", pieces[0].first, pieces[len(pieces)-1].end, f.ID, err)
+		}
+		return nil
+	})
+}
+
+// splitWindows returns the pieces of ascending extents in each window.
+func splitWindows(extents []extent) (windows [][]extent) {
+	if len(extents) > 0 && extents[0].first/format.FragmentBlocks == (extents[len(extents)-1].end-1)/format.FragmentBlocks {
+		return [][]extent{extents}
+	}
 	lastWindow := ^uint64(0)
 	for _, whole := range extents {
 		for first, count := range format.SplitRange(whole.first, whole.end-whole.first, format.FragmentBlocks) {
@@ -37,30 +52,30 @@ func (f *file) fetchBlocks(ctx context.Context, extents []extent, mode fetchMode
 			*pieces = append(*pieces, whole.getPiece(first, count))
 		}
 	}
-	return session.RunParallel(ctx, windows, func(ctx context.Context, pieces []extent) error {
-		return f.fetchPieces(ctx, pieces, mode, getDestination)
-	})
+	return windows
 }
 
 // fetchPieces reads extents of one window.
-func (f *file) fetchPieces(ctx context.Context, pieces []extent, mode fetchMode, getDestination func(index uint64) []byte) error {
-	client, blockCount := f.Volume.Client, 0
-	request := &wire.GetRequest{Ranges: make([]*wire.FragmentRange, len(pieces))}
-	for index, piece := range pieces {
-		request.Ranges[index] = f.newFragmentRange(piece)
-		blockCount += int(piece.end - piece.first)
+func (f *file) fetchPieces(ctx context.Context, pieces []extent, mode fetchMode, speculation *speculativeRead, verify func(sealed []byte) error) error {
+	if started := speculation.findFetch(pieces); started != nil {
+		return started.finish(ctx, verify)
 	}
-	get := (*replica.Client).Get
+	client, request := f.Volume.Client, f.newGet(pieces)
+	get := (*replica.Client).GetBorrowed
 	if mode == fetchPredicted {
 		get = (*replica.Client).GetPredicted
 	}
-	err := client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: blockCount, IsUrgent: mode == fetchUrgent}, func(ctx context.Context) error {
-		return get(client.Storage(), ctx, request, func(sealed []byte) error { return f.openBlocks(pieces, sealed, getDestination) })
+	return client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: int(countBlocks(pieces)), IsUrgent: mode == fetchUrgent}, func(ctx context.Context) error {
+		return get(client.Storage(), ctx, request, verify)
 	})
-	if err != nil {
-		return fmt.Errorf("read blocks [%d, %d) of file %v: %w", pieces[0].first, pieces[len(pieces)-1].end, f.ID, err)
+}
+
+func (f *file) newGet(pieces []extent) *wire.GetRequest {
+	request := &wire.GetRequest{Ranges: make([]*wire.FragmentRange, len(pieces))}
+	for index, piece := range pieces {
+		request.Ranges[index] = f.newFragmentRange(piece)
 	}
-	return nil
+	return request
 }
 
 // openBlocks authenticates and decrypts the concatenated blocks of extents.

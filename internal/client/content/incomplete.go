@@ -52,7 +52,7 @@ func (s *Store) CopyIncomplete(ctx context.Context, id format.FileID, writer io.
 // readAvailableBlocks reads the blocks first to end-1 into buffer, and returns how many precede the first failure.
 func (f *file) readAvailableBlocks(ctx context.Context, current *blockMap, first, end uint64, buffer []byte) (uint64, error) {
 	plan := readPlan{first: first, last: end - 1, extents: current.getExtents(first, end), buffer: buffer[:getBlockOffset(end-first)], offset: getBlockOffset(first)}
-	err := f.readBlocks(ctx, plan)
+	err := f.readBlocks(ctx, plan, nil)
 	if err == nil {
 		return end - first, nil
 	}

@@ -52,7 +52,7 @@ func (t *transaction) predictBase(ctx context.Context) (*base, error) {
 	}
 	result, extents := newBase(mutations, predicted)
 	var err error
-	if result.blocks, err = f.getBlocks(ctx, &t.buffers, extents, fetchPredicted); isMisprediction(err) {
+	if result.blocks, err = f.getBlocks(ctx, &t.buffers, extents, fetchPredicted, nil); isMisprediction(err) {
 		f.engine.maps.recordMisprediction(f, result.indices)
 		return nil, nil
 	}

@@ -21,7 +21,7 @@ func (s *Store) ProbeExtents(ctx context.Context, id format.FileID) error {
 			extents[index] = found.getPiece(found.end-1, 1)
 		}
 		for batch := range slices.Chunk(extents, format.FragmentBlocks) {
-			if err := f.fetchBlocks(ctx, batch, fetchNormal, func(uint64) []byte { return newPlaintext() }); err != nil {
+			if err := f.fetchBlocks(ctx, batch, fetchNormal, nil, func(uint64) []byte { return newPlaintext() }); err != nil {
 				return err
 			}
 		}

@@ -62,9 +62,10 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 		f.waitForEdgeLease(ctx, first)
 		if leased := f.findLeasedMap(first, last); leased != nil {
 			plan := planRead(leased, first, last, buffer, offset)
-			return plan.getResult(leased.state, f.readBlocks(ctx, plan))
+			return plan.getResult(leased.state, f.readBlocks(ctx, plan, nil))
 		}
 		speculation = f.startSpeculativeRead(ctx, first, last, buffer, offset)
+		defer speculation.discard()
 	}
 	request := &wire.LookupRequest{Ranges: []*wire.BlockRange{requested}, Pin: pin}
 	if speculation == nil {
@@ -72,17 +73,10 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	}
 	current, err := f.lookUp(ctx, request)
 	if err != nil {
-		speculation.discard()
 		return 0, Info{}, err
 	}
 	plan := planRead(current, first, last, buffer, offset)
-	if speculation.hasPlan(plan) {
-		err = speculation.wait()
-	} else {
-		speculation.discard()
-		err = f.readBlocks(ctx, plan)
-	}
-	return plan.getResult(current.state, err)
+	return plan.getResult(current.state, f.readBlocks(ctx, plan, speculation))
 }
 
 // readPlan is the part of a read that lies within a file's blocks, and the versions that supply it.
@@ -116,13 +110,13 @@ func planRead(current *blockMap, first, last uint64, buffer []byte, offset int64
 }
 
 // readBlocks fills a plan's buffer from its extents, and with zeros elsewhere.
-func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
+func (f *file) readBlocks(ctx context.Context, plan readPlan, speculation *speculativeRead) error {
 	first, last, extents, buffer, offset := plan.first, plan.last, plan.extents, plan.buffer, plan.offset
 	clear(buffer)
 	if last-first < maxCachedBlocks {
 		var buffers blockBuffers
 		defer buffers.release()
-		blocks, err := f.getBlocks(ctx, &buffers, extents, fetchNormal)
+		blocks, err := f.getBlocks(ctx, &buffers, extents, fetchNormal, speculation)
 		for _, found := range blocks {
 			copyOverlap(buffer, offset, found.plaintext, getBlockOffset(found.index))
 		}
@@ -130,7 +124,7 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 	}
 	// Blocks inside the buffer are decrypted in place, and those at its ends are copied.
 	boundary := map[uint64][]byte{first: newPlaintext(), last - 1: newPlaintext(), last: newPlaintext()}
-	err := f.fetchBlocks(ctx, extents, fetchNormal, func(index uint64) []byte {
+	err := f.fetchBlocks(ctx, extents, fetchNormal, speculation, func(index uint64) []byte {
 		if index == first || index >= last-1 {
 			return boundary[index]
 		}
@@ -143,7 +137,7 @@ func (f *file) readBlocks(ctx context.Context, plan readPlan) error {
 }
 
 // getBlocks returns the blocks of ascending extents, through the cache.
-func (f *file) getBlocks(ctx context.Context, buffers *blockBuffers, extents []extent, mode fetchMode) (blockList, error) {
+func (f *file) getBlocks(ctx context.Context, buffers *blockBuffers, extents []extent, mode fetchMode, speculation *speculativeRead) (blockList, error) {
 	cache, blocks := f.engine.blocks, make(blockList, 0, countBlocks(extents))
 	var missing []extent
 	for _, whole := range extents {
@@ -157,7 +151,7 @@ func (f *file) getBlocks(ctx context.Context, buffers *blockBuffers, extents []e
 	if len(missing) == 0 {
 		return blocks, nil
 	}
-	if err := f.fetchBlocks(ctx, missing, mode, blocks.getPlaintext); err != nil {
+	if err := f.fetchBlocks(ctx, missing, mode, speculation, blocks.getPlaintext); err != nil {
 		return nil, err
 	}
 	for _, whole := range missing {

@@ -20,7 +20,7 @@ func (f *file) resealBlocks(ctx context.Context, state *fileState, extents []ext
 			blocks, readSet = append(blocks, block{index: index, plaintext: newPlaintext()}), append(readSet, &wire.BlockVersion{BlockIndex: index, WriteId: old.writeID[:]})
 		}
 	}
-	if err := f.fetchBlocks(ctx, extents, fetchNormal, blocks.getPlaintext); err != nil {
+	if err := f.fetchBlocks(ctx, extents, fetchNormal, nil, blocks.getPlaintext); err != nil {
 		return err
 	}
 	op, err := f.BeginOperation(ctx, session.AcceptAnySession) // A reseal changes no plaintext, so it depends on no lock.

@@ -4,69 +4,95 @@ import (
 	"context"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// speculativeRead fills a read's buffer by the cached map while the read's lookup is in flight. It ends with
-// wait or discard. A nil value is one that was never started.
-type speculativeRead struct {
-	plan   readPlan
-	cancel context.CancelFunc
-	result chan error
+// speculativeRead has the gets that a read has sent by the cached map, beside its lookup. They write to no buffer, and are not
+// hedged, until the lookup has named their versions. It ends with discard. A nil value has no gets.
+type speculativeRead struct{ fetches []startedFetch }
+
+// startedFetch is the get of the pieces in one window.
+type startedFetch struct {
+	pieces []extent
+	// transfer is nil once the get has ended.
+	transfer *rpc.ActiveTransfer
+	get      *replica.PendingGet
 }
 
-// skippedSpeculation stands for a speculation that has nothing to fetch. Unlike nil, it tells the read that its
-// lookup need not ask the relay for blocks.
-var skippedSpeculation = &speculativeRead{}
-
-// startSpeculativeRead returns nil if the map of the blocks first to last is not cached.
+// startSpeculativeRead returns nil if the map of the blocks first to last is not cached. It starts as many gets as the
+// client's window admits at once.
 func (f *file) startSpeculativeRead(ctx context.Context, first, last uint64, buffer []byte, offset int64) *speculativeRead {
 	predicted := f.predictMap(&wire.BlockRange{FirstBlock: first, BlockCount: uint32(last - first + 1)})
 	if predicted == nil {
 		return nil
 	}
-	plan := planRead(predicted, first, last, buffer, offset)
-	if f.isCached(plan) {
-		return skippedSpeculation
+	s, client := new(speculativeRead), f.Volume.Client
+	windows := splitWindows(f.listUncached(planRead(predicted, first, last, buffer, offset)))
+	for _, pieces := range windows[:min(len(windows), session.TransferConcurrency)] {
+		transfer := client.Pool().TryBeginTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: int(countBlocks(pieces))}, client.Config().Timeout)
+		if transfer == nil {
+			break
+		}
+		if get := client.Storage().StartGet(&transfer.Context, f.newGet(pieces)); get != nil {
+			s.fetches = append(s.fetches, startedFetch{pieces, transfer, get})
+		} else {
+			transfer.Discard()
+		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	s := &speculativeRead{plan: plan, cancel: cancel, result: make(chan error, 1)}
-	go func() { s.result <- f.readBlocks(ctx, s.plan) }()
 	return s
 }
 
-// isCached reports whether readBlocks would find every block of plan in the cache.
-func (f *file) isCached(plan readPlan) bool {
+// listUncached returns the extents that readBlocks would fetch for plan.
+func (f *file) listUncached(plan readPlan) (missing []extent) {
 	if plan.last-plan.first >= maxCachedBlocks {
-		return false
+		return plan.extents
 	}
 	for _, whole := range plan.extents {
 		for index := whole.first; index < whole.end; index++ {
 			if !f.engine.blocks.copyVersion(f.getBlockKey(index), whole.writeID, nil) {
-				return false
+				missing = appendBlock(missing, whole.getPiece(index, 1))
 			}
 		}
 	}
-	return true
+	return missing
 }
 
-func (s *speculativeRead) isStarted() bool { return s != nil && s != skippedSpeculation }
-
-// hasPlan reports whether the speculation reads exactly the versions of the current plan.
-func (s *speculativeRead) hasPlan(current readPlan) bool {
-	return s.isStarted() && len(s.plan.buffer) == len(current.buffer) && slices.Equal(s.plan.extents, current.extents)
-}
-
-func (s *speculativeRead) wait() error {
-	defer s.cancel()
-	return <-s.result
-}
-
-// discard clears the buffer, which may hold bytes that a truncate has removed.
-func (s *speculativeRead) discard() {
-	if s.isStarted() {
-		s.cancel()
-		<-s.result //nolint:errcheck // The read was canceled.
-		clear(s.plan.buffer)
+// retainFetches discards the gets of other pieces than windows has. They would keep those from the client's window.
+func (s *speculativeRead) retainFetches(windows [][]extent) {
+	if s == nil {
+		return
 	}
+	s.fetches = slices.DeleteFunc(s.fetches, func(fetch startedFetch) bool {
+		// A later window starts only when an earlier one has ended, which may be waiting for this get's share of the client's window.
+		isNeeded := slices.ContainsFunc(windows[:min(len(windows), session.TransferConcurrency)], fetch.hasPieces)
+		if !isNeeded && fetch.transfer != nil {
+			fetch.get.Abandon()
+			fetch.transfer.Discard()
+		}
+		return !isNeeded
+	})
+}
+
+func (s *speculativeRead) discard() { s.retainFetches(nil) }
+
+// findFetch returns the get of pieces, or nil. Calls for different windows may be concurrent.
+func (s *speculativeRead) findFetch(pieces []extent) *startedFetch {
+	for index := 0; s != nil && index < len(s.fetches); index++ {
+		if slices.Equal(s.fetches[index].pieces, pieces) {
+			return &s.fetches[index]
+		}
+	}
+	return nil
+}
+
+func (fetch *startedFetch) hasPieces(pieces []extent) bool { return slices.Equal(fetch.pieces, pieces) }
+
+// finish also stops when ctx ends, which is that of the read or derived from it.
+func (fetch *startedFetch) finish(ctx context.Context, verify func(sealed []byte) error) error {
+	transfer := fetch.transfer
+	fetch.transfer = nil
+	return transfer.Resume(ctx, func(ctx context.Context) error { return fetch.get.Finish(ctx, verify) })
 }

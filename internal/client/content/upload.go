@@ -104,7 +104,9 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 	first, count := put.Range.FirstBlock, uint64(put.Range.BlockCount)
 	blocks := extent{first: first, end: first + count, writeID: format.WriteID(put.Range.WriteId)}
 	err := client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(count), IsUrgent: u.lease != nil}, func(ctx context.Context) error {
-		put.SealedBlocks = u.appendSealed(make([]byte, 0, count*format.SealedBlockSize), blocks)
+		buffer := rpc.AcquireBuffer(int(count) * format.SealedBlockSize)
+		defer buffer.Release()
+		put.SealedBlocks = u.appendSealed(buffer.GetBytes(), blocks)
 		_, err := client.Storage().Put(ctx, put)
 		put.SealedBlocks = nil
 		return err

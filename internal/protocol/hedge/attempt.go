@@ -11,6 +11,10 @@ import (
 // Target is the destination of an attempt.
 type Target struct {
 	Address string
+	// Endpoint, if not nil, is that of Address.
+	Endpoint *rpc.Endpoint
+	// IsBorrowing makes the bytes of the response invalid once the policy has handled it. It needs Endpoint.
+	IsBorrowing bool
 	// Proxy is the metadata server that forwards the request to Address, if any.
 	Proxy string
 	// Timeout, if not 0, replaces the timeout of the call's context, which the attempt then does not postpone.
@@ -23,14 +27,15 @@ type Target struct {
 type Attempt struct {
 	Target
 	// Number counts the call's attempts from 1.
-	Number   int
-	SendTime time.Time
+	Number            int
+	SendTime, EndTime time.Time
 	// Response and Err are valid during Policy.HandleResult. Response is nil unless Err is.
 	Response any
 	Err      error
 
-	call *Call
-	next *Attempt
+	payload rpc.Buffer
+	call    *Call
+	next    *Attempt
 }
 
 // Send starts an attempt without blocking, and has encoded request on return. An attempt cannot be canceled.
@@ -44,22 +49,32 @@ func Send[Request, Response any](ctx context.Context, c *Call, target Target, me
 	if target.Timeout == 0 {
 		timeout = retry.GetAttemptTimeout(ctx)
 	}
-	if observer := (*attemptObserver)(attempt); target.Proxy == "" {
-		method.StartObserved(c.driver.pool, target.Address, request, response, timeout, observer)
-	} else {
-		method.StartForwardedObserved(c.driver.pool, target.Proxy, target.Address, request, response, timeout, observer)
+	switch observer := (*attemptObserver)(attempt); {
+	case target.Proxy != "":
+		method.StartForwardedObserved(c.pool, target.Proxy, target.Address, request, response, timeout, observer)
+	case target.Endpoint == nil:
+		method.StartObserved(c.pool, target.Address, request, response, timeout, observer)
+	case target.IsBorrowing:
+		method.StartAt(target.Endpoint, request, response, &attempt.payload, timeout, observer)
+	default:
+		method.StartAt(target.Endpoint, request, response, nil, timeout, observer)
 	}
 	return attempt
+}
+
+func (a *Attempt) releaseResponse() {
+	a.Response = nil
+	a.payload.Release()
 }
 
 // attemptObserver keeps the methods of rpc.CallObserver from policies.
 type attemptObserver Attempt
 
 func (a *attemptObserver) HandleResult(err error) {
-	if a.Err = err; err != nil {
+	if a.Err, a.EndTime = err, time.Now(); err != nil {
 		a.Response = nil
 	}
-	a.call.addResult((*Attempt)(a)).signal()
+	a.call.addResult((*Attempt)(a)).Signal()
 }
 
 func (a *attemptObserver) HandleStatusChange() { a.call.Wake() }

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/peer"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 // Policy is the state machine of one kind of call. Its methods run on the goroutine of Call.Run.
@@ -37,29 +38,43 @@ type Call struct {
 	// AttemptCount is the Number of the last attempt.
 	AttemptCount int
 
-	driver       *Driver
+	pool         *rpc.Pool
 	policy       Policy
 	isFinished   bool
 	err          error
 	firstAttempt Attempt
 
 	mutex sync.Mutex
-	// waiter is nil once Run has returned.
-	waiter *waiter
+	// waiter is nil outside Run.
+	waiter   *progress.Waiter
+	hasEnded bool
 	// firstResult and lastResult are the queue of the ended attempts that the policy has not seen.
 	firstResult, lastResult *Attempt
 	isNextSuccessDeferred   bool
 }
 
+// Start runs the first step, for a caller that has other work to do before Run or Abandon. No step runs until then.
+func (c *Call) Start(ctx context.Context, pool *rpc.Pool, policy Policy) {
+	c.pool, c.policy, c.Now = pool, policy, time.Now()
+	policy.Advance(ctx)
+}
+
+// Abandon ends a call that was started, instead of Run.
+func (c *Call) Abandon() { c.end() }
+
 // Run returns the error that policy passes to Finish, or that of its HandleTimeout.
-func (c *Call) Run(ctx context.Context, driver *Driver, policy Policy) error {
-	c.driver, c.policy, c.waiter = driver, policy, driver.acquireWaiter()
+func (c *Call) Run(ctx context.Context, pool *rpc.Pool, policy Policy) error {
+	waiter := pool.AcquireWaiter()
+	defer pool.ReleaseWaiter(waiter)
+	c.mutex.Lock()
+	c.pool, c.policy, c.waiter = pool, policy, waiter
+	c.mutex.Unlock()
 	defer c.end()
-	for isFirstStep := true; ; isFirstStep = false {
+	for isFirstStep := c.AttemptCount == 0; ; isFirstStep = false {
 		c.Schedule = timing.Schedule{Now: time.Now()}
 		for attempt := c.takeResult(); attempt != nil; attempt = c.takeResult() {
 			policy.HandleResult(ctx, attempt)
-			if attempt.Response = nil; c.isFinished { // Another attempt in flight keeps the Call, and must not keep the response.
+			if attempt.releaseResponse(); c.isFinished { // Another attempt in flight keeps the Call, and must not keep the response.
 				return c.err
 			}
 			c.Now = time.Now()
@@ -73,14 +88,13 @@ func (c *Call) Run(ctx context.Context, driver *Driver, policy Policy) error {
 		if policy.Advance(ctx); c.isFinished {
 			return c.err
 		}
-		signals := progress.GetEndSignals(ctx)
-		if !signals.ExpiryTime.IsZero() {
-			c.WakeAt(signals.ExpiryTime)
+		if expiryTime := progress.GetExpiryTime(ctx); !expiryTime.IsZero() {
+			c.WakeAt(expiryTime)
 		}
 		if isFirstStep && c.AttemptCount > 0 && c.WakeTime.Sub(c.Now) > peer.MaxFirstEventDelay {
 			c.WakeTime = time.Time{} // The connection's own timer causes an earlier step.
 		}
-		c.waiter.wait(signals, c.WakeTime)
+		waiter.Wait(ctx, c.WakeTime)
 	}
 }
 
@@ -100,15 +114,15 @@ func (c *Call) Wake() {
 	c.mutex.Lock()
 	w := c.waiter
 	c.mutex.Unlock()
-	w.signal()
+	w.Signal()
 }
 
 // addResult returns the waiter that is due a signal, or nil. A goroutine that was woken under the mutex would block on it at once.
-func (c *Call) addResult(attempt *Attempt) *waiter {
+func (c *Call) addResult(attempt *Attempt) *progress.Waiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case c.waiter == nil:
+	case c.hasEnded:
 		c.handleLateResultLocked(attempt)
 		return nil
 	case c.firstResult == nil:
@@ -136,8 +150,7 @@ func (c *Call) takeResult() *Attempt {
 func (c *Call) end() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.driver.releaseWaiter(c.waiter)
-	for c.waiter = nil; c.firstResult != nil; c.firstResult = c.firstResult.next {
+	for c.waiter, c.hasEnded = nil, true; c.firstResult != nil; c.firstResult = c.firstResult.next {
 		c.handleLateResultLocked(c.firstResult)
 	}
 }
@@ -146,4 +159,5 @@ func (c *Call) handleLateResultLocked(attempt *Attempt) {
 	if handler, ok := c.policy.(LateResultHandler); ok {
 		handler.HandleLateResult(attempt)
 	}
+	attempt.releaseResponse()
 }

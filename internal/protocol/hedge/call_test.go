@@ -57,8 +57,8 @@ func (p *quorumPolicy) HandleTimeout(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// newDriver returns a Driver whose servers "a", "b" and "c" answer after 10, 20 and 30 ms, and "paused" never.
-func newDriver(t *testing.T) *hedge.Driver {
+// newPool returns a Pool whose servers "a", "b" and "c" answer after 10, 20 and 30 ms, and "paused" never.
+func newPool(t *testing.T) *rpc.Pool {
 	network := simnet.New(1)
 	pool := rpc.NewPool(network.NewHost("client", rpc.Peer{Role: rpc.RoleClient, Name: "client"}))
 	for index, name := range []string{"paused", "a", "b", "c"} {
@@ -76,7 +76,7 @@ func newDriver(t *testing.T) *hedge.Driver {
 	t.Cleanup(pool.Close)
 	time.Sleep(time.Second) // The connections' ticks stop.
 	network.Pause("paused")
-	return hedge.NewDriver(pool)
+	return pool
 }
 
 func TestPolicyRunsOnlyAfterEvents(t *testing.T) {
@@ -99,12 +99,12 @@ func TestPolicyRunsOnlyAfterEvents(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				driver := newDriver(t)
+				pool := newPool(t)
 				ctx, cancel := progress.WithTimeout(t.Context(), test.timeout)
 				defer cancel()
 				time.AfterFunc(test.cancelDelay, cancel)
 				p := &quorumPolicy{addresses: test.addresses, missingCount: test.quorumSize, wakeDelay: test.wakeDelay, startTime: time.Now()}
-				_ = p.Run(ctx, driver, p)
+				_ = p.Run(ctx, pool, p)
 				time.Sleep(time.Second)
 				synctest.Wait()
 				require.Equal(t, test.expectedEvents, p.events)
@@ -123,11 +123,11 @@ func (c lateContext) Deadline() (time.Time, bool) {
 
 func TestPolicyDoesNotAdvanceAtDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		driver := newDriver(t)
+		pool := newPool(t)
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Millisecond)
 		defer cancel()
 		p := &quorumPolicy{addresses: []string{"paused"}, missingCount: 1, wakeDelay: 5 * time.Millisecond, startTime: time.Now()}
-		require.ErrorIs(t, p.Run(lateContext{ctx}, driver, p), context.DeadlineExceeded)
+		require.ErrorIs(t, p.Run(lateContext{ctx}, pool, p), context.DeadlineExceeded)
 		require.Equal(t, []string{"0 step", "6 context deadline exceeded"}, p.events)
 	})
 }

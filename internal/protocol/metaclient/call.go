@@ -48,55 +48,77 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 		}
 		method = method.WithMutationID(id)
 	}
-	leader := c.getLeader(group)
+	leader := c.findLeader(group)
+	isKnown := leader != nil
+	if !isKnown {
+		leader = c.newEndpoint(c.getLeader(group))
+	}
 	response, address, err := route(ctx, c, group, leader, method, request)
-	if address != "" && address != leader {
+	if address != "" && (!isKnown && c.findLeader(group) == nil || address != leader.GetAddress()) {
 		c.setLeader(group, address)
 	}
 	return response, err
 }
 
+func (c *Client) newEndpoint(address string) *rpc.Endpoint {
+	return c.pool.NewEndpoint(address, rpc.RoleMeta)
+}
+
 // route is Call with a choice of the first server. It also returns the server that answered, if any.
-func route[Request, Response any](ctx context.Context, c *Client, group uint32, first string, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
-	if first == "" {
+func route[Request, Response any](ctx context.Context, c *Client, group uint32, first *rpc.Endpoint, method *rpc.Method[Request, Response], request *Request) (*Response, string, error) {
+	if first.GetAddress() == "" {
 		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
 	}
-	r := &router{
+	r := &typedRouter[Request, Response]{method: method, router: router{
 		client: c, group: group, methodName: method.Name(), request: any(request).(rpc.Message), latency: c.getLatency(method.Name()),
-		startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: timing.Tick / 10, Max: 2 * timing.Tick},
+		first: first, startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: timing.Tick / 10, Max: 2 * timing.Tick},
+	}}
+	r.sender, r.inFlight = r, r.firstInFlight[:0]
+	if !first.GetHealth().Unresponsive {
+		r.preferred = first.GetAddress()
 	}
-	r.startAttempt = func(target hedge.Target) *hedge.Attempt { return hedge.Send(ctx, &r.Call, target, method, request) }
-	if !c.getStatus(first).Unresponsive {
-		r.preferred = first
-	}
-	err := r.Run(ctx, c.driver, r)
+	err := r.Run(ctx, c.pool, &r.router)
 	if method.IsMutation() {
 		if err = r.copies.classifyMutationError(err); err == nil && !endsWithSession(request) {
 			c.hasMutated.Store(true)
 		}
 	}
 	response, _ := r.response.(*Response)
-	r.request, r.startAttempt, r.response = nil, nil, nil // A copy in flight must not keep the messages.
+	r.request, r.response = nil, nil // A copy in flight must not keep the messages.
 	return response, r.responder, err
+}
+
+// typedRouter adds the part of a router that depends on the types of the messages.
+type typedRouter[Request, Response any] struct {
+	router
+	method *rpc.Method[Request, Response]
+}
+
+func (r *typedRouter[Request, Response]) startAttempt(ctx context.Context, target hedge.Target) *hedge.Attempt {
+	return hedge.Send(ctx, &r.Call, target, r.method, any(r.request).(*Request))
 }
 
 // router is the hedge.Policy that decides where and when one Call sends copies of its request.
 type router struct {
 	hedge.Call
-	client       *Client
-	group        uint32
-	methodName   string
-	request      rpc.Message
-	latency      *peer.Latency
-	startTime    time.Time
-	startAttempt func(hedge.Target) *hedge.Attempt
-	copies       deliveries
+	client     *Client
+	group      uint32
+	methodName string
+	request    rpc.Message
+	latency    *peer.Latency
+	startTime  time.Time
+	first      *rpc.Endpoint
+	sender     interface {
+		startAttempt(context.Context, hedge.Target) *hedge.Attempt
+	}
+	copies deliveries
 	// response is the final answer, from responder.
 	response  any
 	responder string
 	forwarding
 	// inFlight has the latest unanswered copy per server.
-	inFlight []*hedge.Attempt
+	inFlight      []*hedge.Attempt
+	firstInFlight [1]*hedge.Attempt
 	// preferred is the server that the last reply pointed to, if any.
 	preferred string
 	// last is the position in the rotation over the servers.
@@ -155,7 +177,10 @@ func (r *router) sendCopy(ctx context.Context, target hedge.Target) *hedge.Attem
 	if r.failureCount > 0 && r.failureCount <= immediateRetryCount && r.isLarge() {
 		progress.GetTimer(ctx).Restart() // The upload to a follower would otherwise count as held by the leader.
 	}
-	return r.startAttempt(target)
+	if target.Address == r.first.GetAddress() {
+		target.Endpoint = r.first
+	}
+	return r.sender.startAttempt(ctx, target)
 }
 
 // isFinal reports whether err is the call's result. A refused connection is final only if a majority of

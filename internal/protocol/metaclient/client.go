@@ -18,7 +18,6 @@ import (
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/hedge"
 	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -28,12 +27,13 @@ import (
 const (
 	followInterval = 2 * timing.CallTimeout
 	followTimeout  = timing.FailoverTimeout
+	// maxCachedGroup is above every real group. A forged file ID can name a higher one.
+	maxCachedGroup = 1 << 12
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
-	pool   *rpc.Pool
-	driver *hedge.Driver
+	pool *rpc.Pool
 	// ownAddress is empty unless the caller is a metadata server.
 	ownAddress string
 	hasMutated atomic.Bool
@@ -43,9 +43,10 @@ type Client struct {
 	addresses []string
 	// groupAddresses has the servers of each group, if they are known. It is replaced, never modified.
 	groupAddresses [][]string
-	leaders        map[uint32]string
-	// latencies maps each method's name to its *peer.Latency.
-	latencies sync.Map
+	// leaders is indexed by group, and has nil for an unknown leader. It is replaced under the mutex, never modified.
+	// latencies is replaced too.
+	leaders   atomic.Pointer[[]*rpc.Endpoint]
+	latencies atomic.Pointer[[]methodLatency]
 
 	cluster atomic.Pointer[clusterCache]
 	// notedEpoch is the highest placement epoch that is known to exist.
@@ -56,15 +57,25 @@ type Client struct {
 	refreshSemaphore chan struct{}
 }
 
+type methodLatency struct {
+	methodName string
+	latency    *peer.Latency
+}
+
 type clusterCache struct {
 	info *wire.ClusterInfo
-	// refreshNumber and notedEpoch are the Client's refreshCount and notedEpoch when the refresh began.
-	refreshNumber, notedEpoch uint64
+	// refreshNumber is the Client's refreshCount when the refresh began.
+	refreshNumber uint64
+	// coveredEpoch is the higher of the map's epoch and the Client's notedEpoch at that time.
+	coveredEpoch uint64
 }
 
 // New returns a Client that uses seedAddresses until it has read the cluster's own list.
 func New(pool *rpc.Pool, seedAddresses []string) *Client {
-	return &Client{pool: pool, driver: hedge.NewDriver(pool), addresses: slices.Clone(seedAddresses), leaders: map[uint32]string{}, refreshSemaphore: make(chan struct{}, 1)}
+	c := &Client{pool: pool, addresses: slices.Clone(seedAddresses), refreshSemaphore: make(chan struct{}, 1)}
+	c.leaders.Store(new([]*rpc.Endpoint))
+	c.latencies.Store(new([]methodLatency))
+	return c
 }
 
 // NewForMetaServer returns a Client of the metadata server at ownAddress. It has no servers until SetServers.
@@ -78,7 +89,7 @@ func NewForMetaServer(pool *rpc.Pool, ownAddress string) *Client {
 // that is empty or older than an epoch given to NotePlacementEpoch.
 func (c *Client) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	return c.loadCluster(ctx, func(cache *clusterCache) bool {
-		return c.notedEpoch.Load() <= max(cache.info.GetPlacement().GetEpoch(), cache.notedEpoch)
+		return c.notedEpoch.Load() <= cache.coveredEpoch
 	})
 }
 
@@ -137,11 +148,12 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	if cache := c.cluster.Load(); cache != nil && isFresh(cache) {
 		return cache.info, nil
 	}
-	cache := &clusterCache{refreshNumber: c.refreshCount.Add(1), notedEpoch: c.notedEpoch.Load()}
+	cache := &clusterCache{refreshNumber: c.refreshCount.Add(1), coveredEpoch: c.notedEpoch.Load()}
 	var err error
 	if cache.info, err = c.fetchCluster(ctx); err != nil {
 		return nil, err
 	}
+	cache.coveredEpoch = max(cache.coveredEpoch, cache.info.Placement.GetEpoch())
 	c.pool.SetClusterID(cache.info.Placement.GetClusterId())
 	c.SetServers(cache.info)
 	expectMetaNames(c.pool, cache.info)
@@ -155,7 +167,7 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	known := c.GetCachedCluster().GetPlacement()
 	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch(), SupportsAddedShards: true}
-	info, address, err := route(ctx, c, format.ClusterGroup, c.selectReplica(), wire.GetCluster, request)
+	info, address, err := route(ctx, c, format.ClusterGroup, c.newEndpoint(c.selectReplica()), wire.GetCluster, request)
 	if address != "" && errors.Is(err, errcode.InvalidArgument) { // The first release refuses supports_added_shards.
 		return nil, errcode.New(errcode.UnsupportedVersion, "metadata server %s is below feature level %d; upgrade every server first: %v", address, format.MinFeatureLevel, err)
 	}
@@ -223,11 +235,15 @@ func (c *Client) getStatus(address string) rpc.ServerStatus {
 }
 
 func (c *Client) getLatency(methodName string) *peer.Latency {
-	latency, ok := c.latencies.Load(methodName)
-	if !ok {
-		latency, _ = c.latencies.LoadOrStore(methodName, new(peer.Latency))
+	for {
+		known := c.latencies.Load()
+		for _, entry := range *known {
+			if entry.methodName == methodName {
+				return entry.latency
+			}
+		}
+		c.latencies.CompareAndSwap(known, new(append(slices.Clip(*known), methodLatency{methodName, new(peer.Latency)})))
 	}
-	return latency.(*peer.Latency)
 }
 
 // GetAddresses returns the known metadata servers. The caller must not modify the result.
@@ -263,19 +279,32 @@ func (c *Client) SetServers(info *wire.ClusterInfo) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.addresses, c.groupAddresses = addresses, groupAddresses
-	for group, leader := range c.leaders {
-		if !slices.Contains(addresses, leader) {
-			delete(c.leaders, group)
+	leaders := slices.Clone(*c.leaders.Load())
+	for group, leader := range leaders {
+		if leader != nil && !slices.Contains(addresses, leader.GetAddress()) {
+			leaders[group] = nil
 		}
 	}
+	c.leaders.Store(&leaders)
+}
+
+// findLeader returns the server that last answered for group, or nil.
+func (c *Client) findLeader(group uint32) *rpc.Endpoint {
+	if leaders := *c.leaders.Load(); uint64(group) < uint64(len(leaders)) {
+		return leaders[group]
+	}
+	return nil
 }
 
 // getLeader returns the server that last answered for group, or a guess, or "" without any address.
 func (c *Client) getLeader(group uint32) string {
+	if leader := c.findLeader(group); leader != nil {
+		return leader.GetAddress()
+	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if leader, ok := c.leaders[group]; ok || len(c.addresses) == 0 {
-		return leader
+	if len(c.addresses) == 0 {
+		return ""
 	}
 	if int(group) < len(c.groupAddresses) && len(c.groupAddresses[group]) > 0 {
 		return c.groupAddresses[group][0]
@@ -286,5 +315,11 @@ func (c *Client) getLeader(group uint32) string {
 func (c *Client) setLeader(group uint32, address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.leaders[group] = address
+	if group > maxCachedGroup {
+		return
+	}
+	leaders := slices.Clone(*c.leaders.Load())
+	leaders = append(leaders, make([]*rpc.Endpoint, max(int(group)+1-len(leaders), 0))...)
+	leaders[group] = c.newEndpoint(address)
+	c.leaders.Store(&leaders)
 }

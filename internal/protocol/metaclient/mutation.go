@@ -11,7 +11,7 @@ import (
 
 // beginMutation returns the ID by which the cluster group applies only one copy of a request.
 func (c *Client) beginMutation(ctx context.Context) ([]byte, error) {
-	response, _, err := route(ctx, c, format.ClusterGroup, c.getLeader(format.ClusterGroup), wire.BeginMutation, &wire.Empty{})
+	response, _, err := route(ctx, c, format.ClusterGroup, c.newEndpoint(c.getLeader(format.ClusterGroup)), wire.BeginMutation, &wire.Empty{})
 	if size := len(response.GetMutationId()); err == nil && size != rpc.MutationIDSize {
 		return nil, errcode.New(errcode.Corrupt, "the mutation ID has %d bytes, expected %d", size, rpc.MutationIDSize)
 	}

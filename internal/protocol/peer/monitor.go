@@ -23,14 +23,17 @@ const (
 // Monitor is the state machine of one connection. Its owner reports what it sends and receives, and calls
 // RecordTick every timing.Tick while that asks for it. It is safe for concurrent use.
 type Monitor struct {
-	link     *Link
+	// GetHealth reads only the first three fields. lateTime is nil until RecordLateness.
 	dialTime time.Time
+	lateTime atomic.Pointer[time.Time]
 	// Other Monitors of the Link read these two without the mutex.
 	isUnresponsive    atomic.Bool
 	shortestRoundTrip atomic.Int64
 
+	link *Link
+
 	mutex sync.Mutex
-	// status lacks Unresponsive.
+	// status lacks Health.
 	status                   Status
 	isEstablished, hasFailed bool
 	// bulkRequestTime is just after the last bulk request was started.
@@ -57,12 +60,20 @@ type slowCall struct {
 	endTime   time.Time
 }
 
-// NewMonitor returns the Monitor of a connection that is dialled now. After a failed one, the server is
+// Initialize prepares the zero Monitor of a connection that is dialled now. After a failed one, the server is
 // unresponsive until RecordEstablishment.
-func (l *Link) NewMonitor(now time.Time, isRedial bool) *Monitor {
-	m := &Monitor{link: l, dialTime: now, probeTime: now, status: Status{DialTime: now, AcknowledgedTime: now}}
+func (m *Monitor) Initialize(link *Link, now time.Time, isRedial bool) {
+	m.link, m.dialTime, m.probeTime, m.status.AcknowledgedTime = link, now, now, now
 	m.isUnresponsive.Store(isRedial)
-	return m
+}
+
+// GetHealth takes no lock.
+func (m *Monitor) GetHealth() Health {
+	health := Health{Unresponsive: m.isUnresponsive.Load(), DialTime: m.dialTime}
+	if lateTime := m.lateTime.Load(); lateTime != nil {
+		health.LateTime = *lateTime
+	}
+	return health
 }
 
 // GetStatus returns a snapshot.
@@ -74,7 +85,7 @@ func (m *Monitor) GetStatus() Status {
 
 func (m *Monitor) getStatusLocked() Status {
 	status := m.status
-	status.Unresponsive = m.isUnresponsive.Load()
+	status.Health = m.GetHealth()
 	return status
 }
 
@@ -109,11 +120,7 @@ func (m *Monitor) RecordFailure() {
 }
 
 // RecordLateness sets Status.LateTime.
-func (m *Monitor) RecordLateness(now time.Time) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.status.LateTime = now
-}
+func (m *Monitor) RecordLateness(now time.Time) { m.lateTime.Store(&now) }
 
 // RecordRequest precedes the sending of a request of requestSize bytes.
 func (m *Monitor) RecordRequest(now time.Time, methodID uint16, requestSize int32) Call {

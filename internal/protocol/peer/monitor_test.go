@@ -21,7 +21,8 @@ type connection struct {
 }
 
 func newConnection(link *peer.Link, roundTrip time.Duration) *connection {
-	c := &connection{Monitor: link.NewMonitor(startTime, false), now: startTime}
+	c := &connection{Monitor: new(peer.Monitor), now: startTime}
+	c.Initialize(link, startTime, false)
 	c.RecordEstablishment()
 	c.answerPing(roundTrip)
 	return c

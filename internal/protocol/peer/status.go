@@ -13,23 +13,28 @@ const (
 	latePenalty = 10 * timing.Tick
 )
 
-// Status is what a Monitor has observed of a server.
-type Status struct {
+// Health is the part of a Status by which callers choose among servers.
+type Health struct {
 	// Unresponsive is set if the server has left a ping unanswered, or if the last connection failed
 	// and no new one has been established.
 	Unresponsive bool
+	// LateTime is when a caller last turned to other servers because this one was late, or zero.
+	LateTime time.Time
+	// DialTime is when the current connection was begun.
+	DialTime time.Time
+}
+
+// Status is what a Monitor has observed of a server.
+type Status struct {
+	Health
 	// RoundTrip is the smoothed round-trip time of pings, or 0 before the first. A faster call lowers it.
 	RoundTrip time.Duration
 	// AcknowledgedTime is just after the last answered ping was sent.
 	AcknowledgedTime time.Time
 	// TransferTime is when the connection last moved the bytes of blocks, in either direction, or zero.
 	TransferTime time.Time
-	// LateTime is when a caller last turned to other servers because this one was late, or zero.
-	LateTime time.Time
 	// ReceivedBytes counts what the server has sent on the current connection.
 	ReceivedBytes int64
-	// DialTime is when the current connection was begun.
-	DialTime time.Time
 }
 
 // GetHoldDuration returns for how long at least the server has held an unanswered request that was sent at sendTime.
@@ -54,7 +59,7 @@ func (s Status) GetProgressTime(sendTime time.Time) time.Time {
 }
 
 // WasLate reports whether other servers are preferred because of LateTime.
-func (s Status) WasLate(now time.Time) bool { return now.Before(s.LateTime.Add(latePenalty)) }
+func (h Health) WasLate(now time.Time) bool { return now.Before(h.LateTime.Add(latePenalty)) }
 
 // IsUploading reports whether a large request that was sent at sendTime may still be crossing a slow link.
 func (s Status) IsUploading(schedule *timing.Schedule, sendTime time.Time) bool {

@@ -17,7 +17,6 @@ import (
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/hedge"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/peer"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
@@ -34,9 +33,10 @@ const (
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
 type Client struct {
-	pool   *rpc.Pool
-	meta   *metaclient.Client
-	driver *hedge.Driver
+	pool *rpc.Pool
+	meta *metaclient.Client
+	// placement is never nil. The mutex orders its changes.
+	placement atomic.Pointer[placementTable]
 	// rotation spreads reads and forwarded puts over equally ranked replicas.
 	rotation atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
@@ -45,19 +45,15 @@ type Client struct {
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
 	lateForwarderTime atomic.Pointer[time.Time]
 
+	// mutex also guards every keySlot.
 	mutex sync.Mutex
-	// receiptKeys and keyFetches are keyed by server name.
-	receiptKeys map[string]cachedKey
-	keyFetches  map[string]*keyFetch
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	return &Client{pool: pool, meta: meta, driver: hedge.NewDriver(pool), receiptKeys: map[string]cachedKey{}, keyFetches: map[string]*keyFetch{}}
-}
-
-func (c *Client) getStatus(address string) peer.Status {
-	return c.pool.GetServerStatus(address, rpc.RoleStorage)
+	c := &Client{pool: pool, meta: meta}
+	c.placement.Store(new(placementTable))
+	return c
 }
 
 // GetSlowThreshold returns the age from which a call is slower than the servers' congestion explains.
@@ -70,8 +66,8 @@ func (c *Client) IsCongested() bool { return c.latency.GetPeak(time.Now()) > max
 func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool {
 	cluster, _ := c.meta.GetCluster(ctx) // Without a map, there is no server to count.
 	responsiveCount := 0
-	for _, server := range locateRange(cluster, blocks).current {
-		if !c.getStatus(server.Address).Unresponsive {
+	for _, server := range c.locateRange(cluster, blocks).current {
+		if !server.endpoint.GetStatus().Unresponsive {
 			responsiveCount++
 		}
 	}
@@ -82,8 +78,8 @@ func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool 
 // that exceeds another's by over maxExtraRoundTrip.
 func (c *Client) HasFaultyLink(blocks *wire.FragmentRange, maxExtraRoundTrip time.Duration) bool {
 	var roundTrips []time.Duration
-	for _, server := range locateRange(c.meta.GetCachedCluster(), blocks).current {
-		switch status := c.getStatus(server.Address); {
+	for _, server := range c.locateRange(c.meta.GetCachedCluster(), blocks).current {
+		switch status := server.endpoint.GetStatus(); {
 		case server.Down:
 		case status.Unresponsive:
 			return true
@@ -92,39 +88,6 @@ func (c *Client) HasFaultyLink(blocks *wire.FragmentRange, maxExtraRoundTrip tim
 		}
 	}
 	return len(roundTrips) > 0 && slices.Max(roundTrips)-slices.Min(roundTrips) > maxExtraRoundTrip
-}
-
-// location is where one placement map puts a fragment.
-type location struct {
-	epoch uint64
-	// current and previous are the group's servers. current is empty until enough have registered.
-	current, previous []*wire.StorageServer
-}
-
-// locateRange takes a range that validateRange has accepted.
-func locateRange(cluster *wire.ClusterInfo, blocks *wire.FragmentRange) location {
-	placement := cluster.GetPlacement()
-	l := location{epoch: placement.GetEpoch()}
-	if len(placement.GetGroups()) == 0 {
-		return l
-	}
-	group := placement.Groups[format.GetPlacementGroup(format.FileID(blocks.File), blocks.FirstBlock, uint32(len(placement.Groups)))]
-	servers := make([]*wire.StorageServer, 0, len(group.Servers)+len(group.PreviousServers))
-	for _, index := range group.Servers {
-		servers = append(servers, placement.Servers[index])
-	}
-	for _, index := range group.PreviousServers {
-		if !slices.Contains(group.Servers, index) {
-			servers = append(servers, placement.Servers[index])
-		}
-	}
-	l.current, l.previous = servers[:len(group.Servers)], servers[len(group.Servers):]
-	return l
-}
-
-func (l location) hasSameServers(other location) bool {
-	isSame := func(a, b *wire.StorageServer) bool { return a.Name == b.Name && a.Address == b.Address }
-	return slices.EqualFunc(l.current, other.current, isSame) && slices.EqualFunc(l.previous, other.previous, isSame)
 }
 
 func newUnplacedError() error {

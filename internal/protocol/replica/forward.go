@@ -70,7 +70,7 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 	request, digest := receipt.CopyPut(p.request), receipt.HashPut(p.request)
 	request.Forwards = make([]*wire.PutForward, 0, len(peerIndices))
 	for _, index := range peerIndices {
-		key := receipt.Key(keys[index].Key)
+		key := keys[index].key
 		authenticator := key.ComputeAuthenticator(digest)
 		f.expectedReceipts[index] = key.ComputeReceipt(authenticator)
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
@@ -94,8 +94,8 @@ func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerInd
 	rotation := int((p.client.rotation.Add(1) - 1) % replicaCount)
 	for offset := range replicaCount {
 		switch index := (rotation + offset) % replicaCount; {
-		case keys[index] == nil:
-		case forwarderIndex < 0 && p.client.isHealthy(p.location.current[index], p.Now):
+		case keys[index].key == nil:
+		case forwarderIndex < 0 && p.location.current[index].isHealthy(p.Now):
 			forwarderIndex = index
 		case !p.location.current[index].Down:
 			peerIndices = append(peerIndices, index)
@@ -112,7 +112,7 @@ func (p *quorumPut) recordForwarded(f *forwardedPut, attempt *hedge.Attempt, res
 	results := response.GetForwards()
 	for resultIndex, result := range results[:min(len(results), len(f.peerIndices))] {
 		if index := f.peerIndices[resultIndex]; hmac.Equal(result.Receipt, f.expectedReceipts[index]) {
-			p.recordResult(index, attempt.SendTime, f.keys[index].Incarnation, nil)
+			p.recordResult(index, attempt.SendTime, f.keys[index].incarnation, nil)
 		} else if result.HasFailed {
 			// The peer may have restarted. The failure is not recorded, because the forwarder could invent it.
 			p.client.dropKey(p.location.current[index])
@@ -153,7 +153,7 @@ func (p *quorumPut) watchForwarder(ctx context.Context) {
 }
 
 // selectSampleServer returns the most idle responsive peer. On a busy connection, a sample would wait behind another fragment.
-func (p *quorumPut) selectSampleServer() *wire.StorageServer {
+func (p *quorumPut) selectSampleServer() *server {
 	indices := slices.DeleteFunc(slices.Clone(p.forwarded.peerIndices), func(index int) bool { return p.getStatus(index).Unresponsive })
 	if len(indices) == 0 {
 		indices = p.forwarded.peerIndices
@@ -165,7 +165,7 @@ func (p *quorumPut) selectSampleServer() *wire.StorageServer {
 // they are expensive and only a connection has failed.
 func (p *quorumPut) endForwarding() {
 	index := p.forwarded.forwarderIndex
-	p.client.recordLateness(p.location.current[index])
+	p.location.current[index].recordLateness()
 	p.client.lateForwarderTime.Store(new(p.Now))
 	// While a large fragment is in transit, a second copy would only queue behind it.
 	if p.request.Range.BlockCount < largeTransferBlocks || p.getStatus(index).HasReceived(p.targets[index].sendTime) {

@@ -26,17 +26,53 @@ var ErrReplicaUnreachable = errors.New("one replica is unreachable")
 // key cannot condemn good copies. If no replica has acceptable data under the latest map, the error is
 // that of verify, or Corrupt, or DataMissing. Otherwise Get retries until ctx ends.
 func (c *Client) Get(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
-	return c.getLocated(ctx, request, verify, locateRange)
-}
-
-// GetPredicted is a Get of versions that may have been deleted. It asks each replica at most once, and fails as
-// soon as two lack a block, since a lookup is then the faster way.
-func (c *Client) GetPredicted(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
-	r, err := c.newReader(ctx, request, locateRange)
+	r, err := c.newReader(ctx, request, reader{})
 	if err != nil {
 		return err
 	}
-	r.isPrediction = true
+	return r.readWithRetries(ctx, request, verify)
+}
+
+// GetBorrowed is a Get whose verify must not keep the buffer.
+func (c *Client) GetBorrowed(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
+	r, err := c.newReader(ctx, request, reader{isBorrowing: true})
+	if err != nil {
+		return err
+	}
+	return r.readWithRetries(ctx, request, verify)
+}
+
+// PendingGet is a GetBorrowed whose first request has been sent. It ends with Finish or Abandon.
+type PendingGet hedgedRead
+
+// StartGet does not block. It returns nil if it cannot send the request at once.
+func (c *Client) StartGet(ctx context.Context, request *wire.GetRequest) *PendingGet {
+	if validateGet(request) != nil {
+		return nil
+	}
+	r := reader{isBorrowing: true}
+	if r.initialize(c, c.meta.GetCachedCluster(), request); len(r.location.current) == 0 {
+		return nil
+	}
+	h := r.newHedgedRead(request)
+	h.Start(ctx, c.pool, h)
+	return (*PendingGet)(h)
+}
+
+// Finish is the rest of GetBorrowed.
+func (g *PendingGet) Finish(ctx context.Context, verify func(sealedBlocks []byte) error) error {
+	r := g.reader
+	r.started = (*hedgedRead)(g)
+	return r.readWithRetries(ctx, g.request, verify)
+}
+
+// GetPredicted is a GetBorrowed of versions that may have been deleted. It asks each replica at most once, and fails as
+// soon as two lack a block, since a lookup is then the faster way.
+func (c *Client) GetPredicted(ctx context.Context, request *wire.GetRequest, verify func(sealedBlocks []byte) error) error {
+	r, err := c.newReader(ctx, request, reader{isBorrowing: true, isPrediction: true})
+	if err != nil {
+		return err
+	}
 	if _, err = r.readHedged(ctx, request, verify); err != nil && ctx.Err() != nil {
 		return retry.NewTimeoutError(ctx, "get blocks from a storage server", err)
 	}
@@ -46,46 +82,63 @@ func (c *Client) GetPredicted(ctx context.Context, request *wire.GetRequest, ver
 // ProbeBlocks is a Get for a caller that will put the blocks if the error is DataMissing. It does not wait for the
 // previous servers of a group that are down, since they get no put and may never return.
 func (c *Client) ProbeBlocks(ctx context.Context, request *wire.GetRequest) error {
-	return c.getLocated(ctx, request, func([]byte) error { return nil }, func(cluster *wire.ClusterInfo, blocks *wire.FragmentRange) location {
-		l := locateRange(cluster, blocks)
-		l.previous = slices.DeleteFunc(l.previous, (*wire.StorageServer).GetDown)
-		return l
-	})
-}
-
-func (c *Client) newReader(ctx context.Context, request *wire.GetRequest, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) (reader, error) {
-	for _, blocks := range request.GetRanges() {
-		if err := validateRange(blocks); err != nil {
-			return reader{}, err
-		}
-	}
-	if blockCount := countBlocks(request.GetRanges()); blockCount == 0 || blockCount > format.FragmentBlocks {
-		return reader{}, errcode.New(errcode.InvalidArgument, "read has %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
-	}
-	cluster, err := c.meta.GetCluster(ctx)
-	if err != nil {
-		return reader{}, err
-	}
-	return reader{client: c, location: locate(cluster, request.Ranges[0]), rotation: c.rotation.Add(1), restartDelay: retryDelay}, nil
-}
-
-func (c *Client) getLocated(ctx context.Context, request *wire.GetRequest, verify func([]byte) error, locate func(*wire.ClusterInfo, *wire.FragmentRange) location) error {
-	r, err := c.newReader(ctx, request, locate)
+	r, err := c.newReader(ctx, request, reader{isBorrowing: true, skipsDownPrevious: true})
 	if err != nil {
 		return err
 	}
+	return r.readWithRetries(ctx, request, func([]byte) error { return nil })
+}
+
+func validateGet(request *wire.GetRequest) error {
+	for _, blocks := range request.GetRanges() {
+		if err := validateRange(blocks); err != nil {
+			return err
+		}
+	}
+	if blockCount := countBlocks(request.GetRanges()); blockCount == 0 || blockCount > format.FragmentBlocks {
+		return errcode.New(errcode.InvalidArgument, "read has %d blocks, expected 1 to %d", blockCount, format.FragmentBlocks)
+	}
+	return nil
+}
+
+// newReader completes r, which has only options.
+func (c *Client) newReader(ctx context.Context, request *wire.GetRequest, r reader) (reader, error) {
+	if err := validateGet(request); err != nil {
+		return r, err
+	}
+	cluster, err := c.meta.GetCluster(ctx)
+	if err == nil {
+		r.initialize(c, cluster, request)
+	}
+	return r, err
+}
+
+func (r *reader) initialize(c *Client, cluster *wire.ClusterInfo, request *wire.GetRequest) {
+	r.client, r.rotation, r.restartDelay = c, c.rotation.Add(1), retryDelay
+	r.location = r.locateRequest(cluster, request)
+}
+
+func (r *reader) locateRequest(cluster *wire.ClusterInfo, request *wire.GetRequest) location {
+	l := r.client.locateRange(cluster, request.Ranges[0])
+	if r.skipsDownPrevious {
+		l.previous = slices.DeleteFunc(slices.Clone(l.previous), func(s *server) bool { return s.Down })
+	}
+	return l
+}
+
+func (r *reader) readWithRetries(ctx context.Context, request *wire.GetRequest, verify func([]byte) error) error {
 	backoff := newBackoff()
 	for {
 		cause := r.read(ctx, request, verify)
 		if cause == nil || errcode.GetCode(cause) == errcode.Closed {
 			return cause
 		}
-		cluster, err := c.meta.RefreshCluster(ctx)
+		cluster, err := r.client.meta.RefreshCluster(ctx)
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
 		if err == nil {
-			if latest := locate(cluster, request.Ranges[0]); !latest.hasSameServers(r.location) {
+			if latest := r.locateRequest(cluster, request); !latest.hasSameServers(r.location) {
 				r.location = latest
 				continue
 			}
@@ -112,7 +165,10 @@ type reader struct {
 	location     location
 	rotation     uint32
 	restartDelay time.Duration
-	isPrediction bool
+	// started is the first hedgedRead if that has begun already, or nil.
+	started *hedgedRead
+
+	isPrediction, isBorrowing, skipsDownPrevious bool
 }
 
 // read asks each replica for the whole request. If none has all blocks, which can happen because each range

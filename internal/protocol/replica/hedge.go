@@ -18,10 +18,10 @@ import (
 
 // readTarget is the state of one replica in a read.
 type readTarget struct {
-	server   *wire.StorageServer
+	server   *server
 	rank     int
 	sendTime time.Time
-	// priorBytes is the server's ReceivedBytes at the start of the read.
+	// priorBytes is the server's ReceivedBytes at the start of a large read.
 	priorBytes int64
 	// err is nil while the request is unsent or in flight.
 	err error
@@ -41,6 +41,18 @@ type hedgedRead struct {
 	nextSendTime time.Time
 	missingCount int
 	isIncomplete bool
+	// usualTargets backs targets unless the group is moving.
+	usualTargets [replicaCount]readTarget
+}
+
+func (r *reader) newHedgedRead(request *wire.GetRequest) *hedgedRead {
+	h := &hedgedRead{reader: *r, request: request, blockCount: countBlocks(request.Ranges)}
+	if h.targets = r.location.rankReplicas(h.usualTargets[:0], r.rotation); h.isLarge() {
+		for index, target := range h.targets {
+			h.targets[index].priorBytes = target.server.endpoint.GetStatus().ReceivedBytes
+		}
+	}
+	return h
 }
 
 // readHedged reports after a failure whether some replica answered that it lacks a block.
@@ -48,8 +60,12 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 	if len(r.location.current) == 0 {
 		return false, newUnplacedError()
 	}
-	h := &hedgedRead{reader: *r, request: request, blockCount: countBlocks(request.Ranges), verify: verify, targets: r.client.rankReplicas(r.location, r.rotation)}
-	err = h.Run(ctx, r.client.driver, h)
+	h := r.started
+	if r.started = nil; h == nil {
+		h = r.newHedgedRead(request)
+	}
+	h.verify = verify
+	err = h.Run(ctx, r.client.pool, h)
 	r.restartDelay, h.verify = h.restartDelay, nil // An attempt in flight must not keep the caller's buffers.
 	return h.isIncomplete, err
 }
@@ -70,7 +86,8 @@ func (h *hedgedRead) Advance(ctx context.Context) {
 	if !h.IsDue(h.nextSendTime) || h.AttemptCount > 0 && h.isLarge() && h.isCopyRedundant() {
 		return
 	}
-	hedge.Send(ctx, &h.Call, hedge.Target{Address: h.targets[h.AttemptCount].server.Address}, wire.Get, h.request)
+	next := h.targets[h.AttemptCount].server
+	hedge.Send(ctx, &h.Call, hedge.Target{Address: next.Address, Endpoint: next.endpoint, IsBorrowing: h.isBorrowing}, wire.Get, h.request)
 	initialDelay := timing.Tick
 	if h.isLarge() { // The first bytes follow a handshake, and a needless copy is expensive.
 		initialDelay += 4 * h.client.pool.GetShortestRoundTrip()
@@ -88,7 +105,7 @@ func (h *hedgedRead) HandleResult(_ context.Context, attempt *hedge.Attempt) {
 		target.rejected = target.err != nil
 	}
 	if target.err == nil {
-		h.recordSuccess(index)
+		h.recordSuccess(index, attempt.EndTime)
 		h.client.reportDamage(h.targets, h.request)
 		h.Finish(nil)
 	} else if errcode.GetCode(target.err) == errcode.DataMissing {
@@ -104,13 +121,13 @@ func (h *hedgedRead) HandleTimeout(context.Context) (err error) {
 }
 
 // recordSuccess updates the estimates after targets[index] has answered first.
-func (h *hedgedRead) recordSuccess(index int) {
-	latency := h.Now.Sub(h.targets[index].sendTime)
+func (h *hedgedRead) recordSuccess(index int, endTime time.Time) {
+	latency := endTime.Sub(h.targets[index].sendTime)
 	h.client.latency.Record(h.Now, latency)
 	h.getLatency().Record(h.Now, latency)
 	for _, overtaken := range h.targets[:index] {
 		if overtaken.err == nil {
-			h.client.recordLateness(overtaken.server)
+			overtaken.server.recordLateness()
 		}
 	}
 	if h.isLarge() && index+1 < h.AttemptCount && h.targets[index+1].err == nil {
@@ -121,7 +138,7 @@ func (h *hedgedRead) recordSuccess(index int) {
 func (h *hedgedRead) isCopyRedundant() bool {
 	sources := make([]peer.Source, len(h.targets))
 	for index, target := range h.targets {
-		sources[index] = peer.Source{Status: h.client.getStatus(target.server.Address), PriorBytes: target.priorBytes}
+		sources[index] = peer.Source{Status: target.server.endpoint.GetStatus(), PriorBytes: target.priorBytes}
 		if target.err == nil {
 			sources[index].SendTime = target.sendTime
 		}
@@ -147,7 +164,7 @@ func (h *hedgedRead) abandonAttempts() bool {
 		if target.err != nil {
 			continue
 		}
-		switch status := h.client.getStatus(target.server.Address); {
+		switch status := target.server.endpoint.GetStatus(); {
 		case status.Unresponsive && h.HasElapsed(target.sendTime, timing.Tick):
 			silent = append(silent, target)
 		case status.GetHoldDuration(target.sendTime) >= max(h.restartDelay, h.client.GetSlowThreshold()):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/hedge"
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -25,28 +26,38 @@ const (
 	keyRequestTimeout = timing.CallTimeout / 2
 )
 
-// groupKeys has the receipt key of each current server of a location, or nil.
-type groupKeys [replicaCount]*wire.ReceiptKey
-
-type cachedKey struct {
-	*wire.ReceiptKey
+// keySlot is what a client knows of one server's receipt key.
+type keySlot struct {
+	// key is nil unless one is cached.
+	key         receipt.Key
+	incarnation uint64
 	arrivalTime time.Time
+	// fetch is nil unless a request is in flight.
+	fetch *keyFetch
 }
+
+type receiptKey struct {
+	key         receipt.Key
+	incarnation uint64
+}
+
+// groupKeys has the receipt key of each current server of a location. A missing one has a nil key.
+type groupKeys [replicaCount]receiptKey
 
 // getCachedKeys drops a key that is older than the connection to its server, which has probably restarted. A
 // forwarder reports a stale key only if the refusal precedes its quorum.
 func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 	var dialTimes [replicaCount]time.Time
 	for index, server := range l.current {
-		dialTimes[index] = c.getStatus(server.Address).DialTime
+		dialTimes[index] = server.endpoint.GetHealth().DialTime
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, server := range l.current {
-		if cached, ok := c.receiptKeys[server.Name]; ok && cached.arrivalTime.Before(dialTimes[index]) {
-			delete(c.receiptKeys, server.Name)
-		} else if ok {
-			keys[index] = cached.ReceiptKey
+		if slot := server.key; slot.arrivalTime.Before(dialTimes[index]) {
+			slot.key = nil
+		} else if slot.key != nil {
+			keys[index] = receiptKey{slot.key, slot.incarnation}
 			keyCount++
 		}
 	}
@@ -106,7 +117,7 @@ func (p *quorumPut) loadKeys() (_ groupKeys, isReady bool) {
 	}
 	for index, request := range w.requests {
 		if request.isPending() {
-			p.client.recordLateness(p.location.current[index])
+			p.location.current[index].recordLateness()
 		}
 	}
 	return keys, true
@@ -123,9 +134,9 @@ func (p *quorumPut) requestMissingKeys() (keys groupKeys, keyCount int) {
 	keys, keyCount = p.client.getCachedKeys(p.location)
 	for index, server := range p.location.current {
 		request := &w.requests[index]
-		if keys[index] != nil {
+		if keys[index].key != nil {
 			*request = keyRequest{count: request.count}
-		} else if !request.isPending() && request.count < maxKeyRequestCount && (p.client.isHealthy(server, p.Now) || w.isLinkSuspect && !server.Down) {
+		} else if !request.isPending() && request.count < maxKeyRequestCount && (server.isHealthy(p.Now) || w.isLinkSuspect && !server.Down) {
 			request.dueTime = p.Now.Add(time.Duration(request.count) * keyRetryDelay)
 		}
 		if !request.dueTime.IsZero() && p.IsDue(request.dueTime) {
@@ -137,7 +148,7 @@ func (p *quorumPut) requestMissingKeys() (keys groupKeys, keyCount int) {
 
 func (p *quorumPut) countHealthyServers() (healthyCount int) {
 	for _, server := range p.location.current {
-		if p.client.isHealthy(server, p.Now) {
+		if server.isHealthy(p.Now) {
 			healthyCount++
 		}
 	}
@@ -145,13 +156,13 @@ func (p *quorumPut) countHealthyServers() (healthyCount int) {
 }
 
 // fetchKey starts or joins the request for the key of server. Its end wakes the put, if that waits for it.
-func (p *quorumPut) fetchKey(server *wire.StorageServer) *keyFetch {
+func (p *quorumPut) fetchKey(server *server) *keyFetch {
 	c := p.client
 	c.mutex.Lock()
-	fetch, isInFlight := c.keyFetches[server.Name]
+	fetch, isInFlight := server.key.fetch, server.key.fetch != nil
 	if !isInFlight {
 		fetch = new(keyFetch)
-		c.keyFetches[server.Name] = fetch
+		server.key.fetch = fetch
 	}
 	if p.keyWait.isBlocking {
 		fetch.waiters = append(fetch.waiters, &p.Call)
@@ -168,29 +179,30 @@ func (p *quorumPut) fetchKey(server *wire.StorageServer) *keyFetch {
 }
 
 // endKeyFetch takes a nil key after a failure.
-func (c *Client) endKeyFetch(server *wire.StorageServer, key *wire.ReceiptKey) (waiters []*hedge.Call) {
+func (c *Client) endKeyFetch(server *server, key *wire.ReceiptKey) (waiters []*hedge.Call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	slot := server.key
 	if key != nil {
-		c.receiptKeys[server.Name] = cachedKey{key, time.Now()}
+		slot.key, slot.incarnation, slot.arrivalTime = append(receipt.Key{}, key.Key...), key.Incarnation, time.Now()
 	}
-	fetch := c.keyFetches[server.Name]
-	delete(c.keyFetches, server.Name)
+	fetch := slot.fetch
+	slot.fetch = nil
 	fetch.hasEnded.Store(true)
 	return fetch.waiters
 }
 
-func (c *Client) dropKey(server *wire.StorageServer) {
+func (c *Client) dropKey(server *server) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.receiptKeys, server.Name)
+	server.key.key = nil
 }
 
 // dropStaleKey drops the key of a server that has restarted.
-func (c *Client) dropStaleKey(server *wire.StorageServer, incarnation uint64) {
+func (c *Client) dropStaleKey(server *server, incarnation uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.receiptKeys[server.Name].GetIncarnation() != incarnation {
-		delete(c.receiptKeys, server.Name)
+	if server.key.incarnation != incarnation {
+		server.key.key = nil
 	}
 }

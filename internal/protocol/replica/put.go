@@ -38,7 +38,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	}
 	p := &quorumPut{client: c, request: request, backoff: newBackoff()}
 	p.adoptPlacement(cluster)
-	err = p.Run(ctx, c.driver, p)
+	err = p.Run(ctx, c.pool, p)
 	if p.request = nil; err != nil { // An attempt in flight must not keep the blocks.
 		return 0, err
 	}
@@ -103,7 +103,7 @@ type putTarget struct {
 
 // adoptPlacement starts the put under the map of cluster.
 func (p *quorumPut) adoptPlacement(cluster *wire.ClusterInfo) {
-	p.placedPut = placedPut{location: locateRange(cluster, p.request.Range), obsoleteCount: p.AttemptCount, stage: stageDirect}
+	p.placedPut = placedPut{location: p.client.locateRange(cluster, p.request.Range), obsoleteCount: p.AttemptCount, stage: stageDirect}
 	p.request.PlacementEpoch = p.location.epoch
 	if len(p.location.current) != replicaCount {
 		p.stage, p.retryTime = stageUnplaced, time.Now().Add(p.backoff.NextDelay())
@@ -236,7 +236,7 @@ func (p *quorumPut) retryRequests(ctx context.Context) {
 	isStale := slices.ContainsFunc(p.targets[:], func(target putTarget) bool { return errcode.GetCode(target.err) == errcode.StalePlacement })
 	switch {
 	case p.refreshed != nil:
-		if latest := locateRange(p.refreshed, p.request.Range); isStale && latest.epoch != p.location.epoch || !latest.hasSameServers(p.location) {
+		if latest := p.client.locateRange(p.refreshed, p.request.Range); isStale && latest.epoch != p.location.epoch || !latest.hasSameServers(p.location) {
 			p.adoptPlacement(p.refreshed)
 			p.WakeAt(p.Now)
 			return
@@ -260,7 +260,7 @@ func (p *quorumPut) retryRequests(ctx context.Context) {
 // findOnlyDownServer returns the index of the server that the map marks as down, or -1 unless there is
 // exactly one. It is asked only if the others are late, so that a server with a stalled disk can drain its queue.
 func (p *quorumPut) findOnlyDownServer() int {
-	isDown := func(server *wire.StorageServer) bool { return server.Down }
+	isDown := func(server *server) bool { return server.Down }
 	index := slices.IndexFunc(p.location.current, isDown)
 	if slices.ContainsFunc(p.location.current[index+1:], isDown) {
 		return -1
@@ -283,12 +283,12 @@ func (p *quorumPut) sendTo(ctx context.Context, index int) {
 }
 
 func (p *quorumPut) sendRequest(ctx context.Context, index int, request *wire.PutRequest, tag any) {
-	attempt := hedge.Send(ctx, &p.Call, hedge.Target{Address: p.location.current[index].Address, Tag: tag}, wire.Put, request)
+	attempt := hedge.Send(ctx, &p.Call, hedge.Target{Address: p.location.current[index].Address, Endpoint: p.location.current[index].endpoint, Tag: tag}, wire.Put, request)
 	p.targets[index].err, p.targets[index].sendTime = nil, attempt.SendTime
 }
 
 func (p *quorumPut) getStatus(index int) peer.Status {
-	return p.client.getStatus(p.location.current[index].Address)
+	return p.location.current[index].endpoint.GetStatus()
 }
 
 // resendRequests sends the requests that were deferred or have failed. A connection delivers a request or fails it, so

@@ -16,7 +16,7 @@ func (c *Client) ProbeQuorum(ctx context.Context, blocks *wire.FragmentRange) bo
 	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
 	defer cancel()
 	cluster, _ := c.meta.GetCluster(ctx) // Without a map, there is no server to ask.
-	servers := locateRange(cluster, blocks).current
+	servers := c.locateRange(cluster, blocks).current
 	answered := make(chan struct{}, len(servers))
 	for _, server := range servers {
 		wire.GetReceiptKey.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, quorumProbeTimeout, func(_ *wire.ReceiptKey, err error) {

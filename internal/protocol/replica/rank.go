@@ -4,10 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/blindfs/blindfs/internal/protocol/peer"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // The ranks of a server, in order of preference.
@@ -17,34 +13,29 @@ const (
 	rankDown
 )
 
-func getRank(server *wire.StorageServer, status peer.Status, now time.Time) int {
-	switch {
-	case server.Down || status.Unresponsive:
+func (s *server) getRank(now time.Time) int {
+	switch health := s.endpoint.GetHealth(); {
+	case s.Down || health.Unresponsive:
 		return rankDown
-	case status.WasLate(now):
+	case health.WasLate(now):
 		return rankLate
 	}
 	return rankHealthy
 }
 
-func (c *Client) isHealthy(server *wire.StorageServer, now time.Time) bool {
-	return !server.Down && getRank(server, c.getStatus(server.Address), now) == rankHealthy
-}
+func (s *server) isHealthy(now time.Time) bool { return !s.Down && s.getRank(now) == rankHealthy }
 
-// recordLateness makes reads ask server last, and keeps puts from using it as their forwarder, for a while.
-func (c *Client) recordLateness(server *wire.StorageServer) {
-	c.pool.RecordLateness(server.Address, rpc.RoleStorage)
-}
+// recordLateness makes reads ask the server last, and keeps puts from using it as their forwarder, for a while.
+func (s *server) recordLateness() { s.endpoint.RecordLateness() }
 
-// rankReplicas orders the servers of l by rank, and within each rank current before previous. rotation selects the
+// rankReplicas appends the servers of l to targets by rank, and within each rank current before previous. rotation selects the
 // first among equals.
-func (c *Client) rankReplicas(l location, rotation uint32) []readTarget {
-	targets, now := make([]readTarget, 0, len(l.current)+len(l.previous)), time.Now()
-	for _, servers := range [...][]*wire.StorageServer{l.current, l.previous} {
+func (l location) rankReplicas(targets []readTarget, rotation uint32) []readTarget {
+	now := time.Now()
+	for _, servers := range [...][]*server{l.current, l.previous} {
 		for offset := range uint32(len(servers)) {
-			server := servers[(rotation%uint32(len(servers))+offset)%uint32(len(servers))]
-			status := c.getStatus(server.Address)
-			targets = append(targets, readTarget{server: server, rank: getRank(server, status, now), priorBytes: status.ReceivedBytes})
+			next := servers[(rotation%uint32(len(servers))+offset)%uint32(len(servers))]
+			targets = append(targets, readTarget{server: next, rank: next.getRank(now)})
 		}
 	}
 	slices.SortStableFunc(targets, func(a, b readTarget) int { return cmp.Compare(a.rank, b.rank) })

@@ -61,7 +61,7 @@ func (c *clientConn) flushBatch() {
 
 // takeCompleteBatchLocked reports whether the caller must flush.
 func (c *clientConn) takeCompleteBatchLocked() bool {
-	sentCount := len(c.calls) - c.batch.count
+	sentCount := c.calls.count - c.batch.count
 	if c.batch.count == 0 || c.batch.count < sentCount && c.batch.size < maxBatchSize {
 		return false
 	}

@@ -36,11 +36,11 @@ const (
 // pendingCall is a request that awaits its response.
 type pendingCall struct {
 	method *descriptor
-	// response is decoded before finish is called with nil. It is nil for a one-way request.
+	// response is decoded before the observer is told of a success. It is nil for a one-way request.
 	response Message
-	// The result goes to observer or, if that is nil, to complete.
-	observer  CallObserver
-	complete  func(error)
+	observer CallObserver
+	// payload, if not nil, receives the pooled memory that response may alias.
+	payload   *Buffer
 	monitored peer.Call
 	// step is the pool's Traffic.StepCount once the call is answered, at least.
 	step int64
@@ -50,20 +50,15 @@ type pendingCall struct {
 	credit time.Duration
 }
 
-func (call *pendingCall) finish(err error) {
-	if call.observer != nil {
-		call.observer.HandleResult(err)
-	} else {
-		call.complete(err)
-	}
-}
-
 // clientConn is one connection attempt and, if it succeeds, the connection. It is never reused after
 // a failure.
 type clientConn struct {
-	pool   *Pool
-	target endpoint
-	sender sender
+	// Ranking a server reads only failure and the start of monitor, which share a cache line.
+	failure atomic.Pointer[connFailure]
+	monitor peer.Monitor
+	pool    *Pool
+	target  endpoint
+	sender  sender
 	// serverName is set by the handshake. The pool's mutex guards it.
 	serverName string
 	// redialDelay is the backoff that applies if the server never answers on this connection.
@@ -71,21 +66,20 @@ type clientConn struct {
 	// handshakeTimeout limits this connection's handshake, and nextHandshakeTimeout its successor's.
 	handshakeTimeout     time.Duration
 	nextHandshakeTimeout atomic.Int64
-	failure              atomic.Pointer[connFailure]
-	monitor              *peer.Monitor
-	// isReadingBulk is set during the payload of a bulk response. The reader owns it.
+	// isReadingBulk is set during the payload of a bulk response. The reader owns it, and borrowed.
 	isReadingBulk bool
+	// borrowed holds the current payload if its call has asked for that.
+	borrowed Buffer
 	// source is conn, or the result of loop.attach if the pool has an executor.
 	source io.Reader
 	loop   readLoop
 
 	mutex           sync.Mutex
 	conn            Conn
-	calls           map[uint64]pendingCall
-	lastCallID      uint64
 	batch           requestBatch
 	tickTimer       *time.Timer
 	isTickScheduled bool
+	calls           callTable
 }
 
 type connFailure struct {
@@ -96,8 +90,8 @@ type connFailure struct {
 }
 
 func newClientConn(pool *Pool, target endpoint, previous *clientConn) *clientConn {
-	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay, calls: map[uint64]pendingCall{}}
-	c.monitor = pool.link.NewMonitor(time.Now(), previous != nil)
+	c := &clientConn{pool: pool, target: target, redialDelay: minRedialDelay}
+	c.monitor.Initialize(&pool.link, time.Now(), previous != nil)
 	c.sender.initialize(&pool.queuedBytes)
 	if pool.executor != nil {
 		c.sender.setExecutor(pool.executor)
@@ -216,8 +210,11 @@ func (c *clientConn) fail(err error) {
 		return
 	}
 	c.monitor.RecordFailure()
-	conn, calls := c.conn, c.calls
-	c.calls = nil
+	conn, observers := c.conn, make([]CallObserver, 0, c.calls.count)
+	for callID, call := range c.calls.listCalls() {
+		observers = append(observers, call.observer)
+		c.calls.removeCall(callID)
+	}
 	c.batch.reset()
 	if c.tickTimer != nil {
 		c.tickTimer.Stop()
@@ -232,41 +229,50 @@ func (c *clientConn) fail(err error) {
 		err = notSentError{err}
 	}
 	c.pool.runCallbacks(func() {
-		for _, call := range calls {
-			call.finish(err)
+		for _, observer := range observers {
+			observer.HandleResult(err)
 		}
 	})
 }
 
 // addCall registers call, and returns its ID and the number of calls in flight.
-func (c *clientConn) addCall(call pendingCall) (callID uint64, callCount int, err error) {
+func (c *clientConn) addCall(call *pendingCall) (callID uint64, callCount int, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if failure := c.failure.Load(); failure != nil {
 		return 0, 0, failure.err
 	}
-	if queuedBytes := c.sender.queuedBytes.Load(); queuedBytes >= maxClientQueuedBytes || len(c.calls) >= maxConnCalls ||
+	if queuedBytes := c.sender.queuedBytes.Load(); queuedBytes >= maxClientQueuedBytes || c.calls.count >= maxConnCalls ||
 		queuedBytes >= guaranteedQueuedBytes && c.pool.queuedBytes.Load() >= maxPoolQueuedBytes {
 		return 0, 0, errcode.New(errcode.Overloaded, "connection to %s has %d calls in flight and %d unsent bytes",
-			c.target.address, len(c.calls), queuedBytes)
+			c.target.address, c.calls.count, queuedBytes)
 	}
 	c.scheduleTickLocked()
 	call.monitored = c.monitor.RecordRequest(time.Now(), call.method.id, call.monitored.RequestSize)
 	if call.response == nil {
 		return oneWayCallID, 0, nil
 	}
-	c.lastCallID++
-	c.calls[c.lastCallID] = call
-	return c.lastCallID, len(c.calls), nil
+	callID = c.calls.addCall(call)
+	return callID, c.calls.count, nil
 }
 
 // takeCall unregisters a call. The goroutine for which it reports true owns the call's completion.
 func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	call, ok := c.calls[callID]
-	delete(c.calls, callID)
-	return call, ok
+	found := c.calls.findCall(callID)
+	if found == nil {
+		return pendingCall{}, false
+	}
+	defer c.calls.removeCall(callID)
+	return *found, true
+}
+
+func (c *clientConn) isBorrowing(callID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.calls.findCall(callID)
+	return call != nil && call.payload != nil
 }
 
 // Read reports the connection's bytes to the monitor.
@@ -289,11 +295,14 @@ func (c *clientConn) readResponses() error {
 
 func (c *clientConn) handlePreamble() { c.monitor.RecordEstablishment() }
 
-// beginFrame allocates a new buffer, which the decoded response aliases.
+// beginFrame returns a buffer that the decoded response aliases.
 func (c *clientConn) beginFrame(h header) ([]byte, error) {
 	switch {
 	case h.kind == kindResponse || h.kind == kindError:
-		c.isReadingBulk = h.payloadSize >= peer.MinBulkSize
+		if c.isReadingBulk = h.payloadSize >= peer.MinBulkSize; c.isReadingBulk && h.kind == kindResponse && c.isBorrowing(h.callID) {
+			c.borrowed = AcquireBuffer(h.payloadSize)
+			return c.borrowed.GetBytes()[:h.payloadSize], nil
+		}
 		return make([]byte, h.payloadSize), nil
 	case h.kind == kindPong && h.payloadSize == 0:
 		return nil, nil
@@ -307,13 +316,19 @@ func (c *clientConn) endFrame(h header, payload []byte) {
 		return
 	}
 	c.handleResponse(h, payload)
-	c.flushCompleteBatch()
+	if c.pool.isBatching[c.target.role].Load() {
+		c.flushCompleteBatch()
+	}
 }
 
 func (c *clientConn) handleResponse(h header, payload []byte) {
 	call, ok := c.takeCall(h.callID)
 	if !ok {
+		c.borrowed.Release()
 		return // The call has timed out or was canceled.
+	}
+	if call.payload != nil {
+		*call.payload, c.borrowed = c.borrowed, Buffer{}
 	}
 	c.monitor.RecordResponse(time.Now(), call.monitored)
 	c.pool.traffic.recordResponse(h.payloadSize, call.step)
@@ -328,5 +343,5 @@ func (c *clientConn) handleResponse(h header, payload []byte) {
 	if err != nil {
 		callErr = errcode.New(errcode.Unavailable, "decode %s response from %s: %v", call.method.name, c.target.address, err)
 	}
-	call.finish(callErr)
+	call.observer.HandleResult(callErr)
 }

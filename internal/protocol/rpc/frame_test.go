@@ -54,12 +54,12 @@ func readAsClient(t *testing.T, stream []byte) error {
 	defer pool.Close()
 	c := newClientConn(pool, endpoint{}, nil)
 	c.source = streamConn{stream: bytes.NewReader(stream)}
-	completionCount := 0
-	_, _, err := c.addCall(pendingCall{method: &errorEchoMethod.descriptor, response: new(errorPayload), complete: func(error) { completionCount++ }})
+	results := make(channelObserver, 2)
+	_, _, err := c.addCall(&pendingCall{method: &errorEchoMethod.descriptor, response: new(errorPayload), observer: results})
 	require.NoError(t, err)
 	err = c.readResponses()
 	c.fail(err)
-	require.Equal(t, 1, completionCount)
+	require.Len(t, results, 1)
 	return err
 }
 

@@ -52,7 +52,7 @@ func (c *clientConn) runTick() {
 	if len(expired) > 0 {
 		c.pool.runCallbacks(func() {
 			for _, call := range expired {
-				call.finish(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
+				call.observer.HandleResult(errcode.New(errcode.Unavailable, "%s to %s timed out", call.method.name, c.target.address))
 			}
 		})
 	}
@@ -78,7 +78,7 @@ func (c *clientConn) runTick() {
 }
 
 func (c *clientConn) yieldCallsLocked(yield func(peer.Call) bool) {
-	for _, call := range c.calls {
+	for _, call := range c.calls.listCalls() {
 		if !yield(call.monitored) {
 			return
 		}
@@ -89,16 +89,15 @@ func (c *clientConn) yieldCallsLocked(yield func(peer.Call) bool) {
 // returns the observers that are due an event. A progress.Timer is credited as of its own start, so a call that
 // is retried for ever still times out.
 func (c *clientConn) updateCallsLocked(now time.Time, actions *peer.Actions) (expired []pendingCall, observers []CallObserver) {
-	for callID, call := range c.calls {
+	for callID, call := range c.calls.listCalls() {
 		if timer := call.timeout.Timer; actions.HasTransferred {
 			timer.Advance(actions.Status.GetProgressTime(timer.GetState().StartTime))
 			call.credit = max(call.credit, actions.Status.GetProgressTime(call.monitored.SendTime).Sub(call.monitored.SendTime))
-			c.calls[callID] = call
 		}
 		if call.timeout.Duration > 0 && now.Sub(call.monitored.SendTime)-call.credit >= call.timeout.Duration {
-			expired = append(expired, call)
-			delete(c.calls, callID)
-		} else if call.observer != nil && actions.HasEvent(call.monitored) {
+			expired = append(expired, *call)
+			c.calls.removeCall(callID)
+		} else if actions.HasEvent(call.monitored) {
 			observers = append(observers, call.observer)
 		}
 	}

@@ -67,9 +67,10 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 		timeout = max(time.Until(deadline), 1)
 	}
 	response := new(Response)
-	done := make(chan error, 1)
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, complete: func(err error) { done <- err }}
-	conn, callID, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout)
+	done := make(channelObserver, 1)
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, observer: done}
+	conn := m.getConn(pool, address)
+	callID, err := pool.startCall(conn, &call, m.addMutationID(any(request).(Message)), timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +85,11 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 		return nil, m.newContextError(ctx, address)
 	}
 }
+
+type channelObserver chan error
+
+func (o channelObserver) HandleResult(err error) { o <- err }
+func (channelObserver) HandleStatusChange()      {}
 
 func (d *descriptor) newContextError(ctx context.Context, address string) error {
 	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "%s to %s", d.name, address), ctx.Err())
@@ -118,8 +124,26 @@ type CallObserver interface {
 
 // StartObserved is Start for a request that is part of a longer call.
 func (m *Method[Request, Response]) StartObserved(pool *Pool, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
-	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: timeout, observer: observer}
-	if _, _, err := pool.startCall(address, call, m.addMutationID(any(request).(Message)), timeout.Duration); err != nil {
+	m.start(pool, m.getConn(pool, address), request, response, nil, timeout, observer)
+}
+
+// StartAt is StartObserved at an Endpoint, which has the role of the method's server.
+// If payload is not nil, response is valid only until the caller releases *payload,
+// which is set before the result.
+func (m *Method[Request, Response]) StartAt(server *Endpoint, request *Request, response *Response, payload *Buffer, timeout Timeout, observer CallObserver) {
+	if server.target.role != m.serverRole {
+		panic(fmt.Sprintf("rpc: method %s needs an Endpoint of role %s", m.name, m.serverRole))
+	}
+	m.start(server.pool, server.getConn(true), request, response, payload, timeout, observer)
+}
+
+func (d *descriptor) getConn(pool *Pool, address string) *clientConn {
+	return pool.getConn(endpoint{address, d.serverRole}, true)
+}
+
+func (m *Method[Request, Response]) start(pool *Pool, conn *clientConn, request *Request, response *Response, payload *Buffer, timeout Timeout, observer CallObserver) {
+	call := pendingCall{method: &m.descriptor, response: any(response).(Message), payload: payload, timeout: timeout, observer: observer}
+	if _, err := pool.startCall(conn, &call, m.addMutationID(any(request).(Message)), timeout.Duration); err != nil {
 		pool.reportFailure(observer, notSentError{err})
 	}
 }
@@ -142,7 +166,7 @@ func (*callbackObserver[Response]) HandleStatusChange() {}
 // Send sends a one-way request without blocking, in order with those of Start. The server discards the
 // handler's reply, so a nil error means only that the request was queued.
 func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Request) error {
-	_, _, err := pool.startCall(address, pendingCall{method: &m.descriptor}, any(request).(Message), 0)
+	_, err := pool.startCall(m.getConn(pool, address), &pendingCall{method: &m.descriptor}, any(request).(Message), 0)
 	return err
 }
 

@@ -26,6 +26,7 @@ type Pool struct {
 	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
 	link        peer.Link
+	waiters     waiterStack
 	windows     [Download + 1]window
 
 	mutex sync.RWMutex
@@ -46,7 +47,7 @@ func NewPool(network Network) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Pool{network: network, ctx: ctx, cancel: cancel, conns: map[endpoint]*clientConn{}}
 	for direction := range p.windows {
-		p.windows[direction].link, p.windows[direction].active = &p.link, map[*transfer]struct{}{}
+		p.windows[direction].link = &p.link
 	}
 	return p
 }
@@ -80,6 +81,7 @@ func (p *Pool) Close() {
 		conn.fail(newPoolClosedError())
 	}
 	p.cancel()
+	p.waiters.close()
 	p.goroutines.Wait()
 }
 
@@ -102,13 +104,6 @@ func (p *Pool) GetLink() *peer.Link { return &p.link }
 
 // GetShortestRoundTrip returns the distance to the nearest responsive server, or 0 before the first answer.
 func (p *Pool) GetShortestRoundTrip() time.Duration { return p.link.GetShortestRoundTrip() }
-
-// RecordLateness sets the LateTime of a server.
-func (p *Pool) RecordLateness(address string, role Role) {
-	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
-		conn.monitor.RecordLateness(time.Now())
-	}
-}
 
 // ProbeServer pings a connected server, for a caller that must notice silence sooner than Unresponsive
 // does. Called every timing.ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
@@ -139,26 +134,25 @@ func (p *Pool) getConn(target endpoint, create bool) *clientConn {
 	return p.conns[target]
 }
 
-// startCall sends a request. call.finish runs later if and only if the error is nil.
-func (p *Pool) startCall(address string, call pendingCall, request Message, timeout time.Duration) (*clientConn, uint64, error) {
+// startCall sends a request on conn, a result of getConn. Its observer receives a result later if and only if the error is nil.
+func (p *Pool) startCall(conn *clientConn, call *pendingCall, request Message, timeout time.Duration) (callID uint64, err error) {
 	h := header{payloadSize: request.SizeVT(), kind: kindRequest, methodID: call.method.id, timeoutMillis: encodeTimeout(timeout)}
 	if h.payloadSize > MaxMessageSize {
-		return nil, 0, errcode.New(errcode.TooLarge, "%s request has %d bytes, limit %d", call.method.name, h.payloadSize, MaxMessageSize)
+		return 0, errcode.New(errcode.TooLarge, "%s request has %d bytes, limit %d", call.method.name, h.payloadSize, MaxMessageSize)
 	}
-	conn := p.getConn(endpoint{address, call.method.serverRole}, true)
 	if conn == nil {
-		return nil, 0, newPoolClosedError()
+		return 0, newPoolClosedError()
 	}
 	call.step = p.traffic.recordRequest(h.payloadSize, call.response == nil)
 	call.monitored.RequestSize = int32(h.payloadSize)
 	callID, callCount, err := conn.addCall(call)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
 	h.callID = callID
 	if err := conn.sender.enqueue(h, request); err != nil {
 		if _, ok := conn.takeCall(callID); ok || callID == oneWayCallID {
-			return nil, 0, err
+			return 0, err
 		}
 	}
 	if p.isBatching[call.method.serverRole].Load() {
@@ -166,5 +160,5 @@ func (p *Pool) startCall(address string, call pendingCall, request Message, time
 	} else {
 		conn.sender.flush(callCount)
 	}
-	return conn, callID, nil
+	return callID, nil
 }

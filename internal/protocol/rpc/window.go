@@ -41,7 +41,7 @@ type window struct {
 	mutex   sync.Mutex
 	rate    peer.Rate
 	classes [2]transferClass
-	active  map[*transfer]struct{}
+	active  []*ActiveTransfer
 	// scanTime is when the stalled transfers were last identified.
 	scanTime time.Time
 }
@@ -50,14 +50,19 @@ type transferClass struct {
 	// activeBytes leaves out the stalled transfers.
 	activeBytes int64
 	// waiting has the urgent transfers first.
-	waiting []*transfer
+	waiting []*ActiveTransfer
 }
 
-type transfer struct {
-	size     int64
-	class    *transferClass
-	timer    *progress.Timer
-	isUrgent bool
+// ActiveTransfer is the context of a transfer that has begun.
+type ActiveTransfer struct {
+	progress.Context
+	window *window
+	// activeIndex is its index in window.active.
+	activeIndex int
+	size        int64
+	class       *transferClass
+	timer       *progress.Timer
+	isUrgent    bool
 	// admitted is nil unless the transfer had to wait.
 	admitted chan struct{}
 	// measured is zero until the admission.
@@ -69,27 +74,63 @@ type transfer struct {
 // never if that is negative. The wait counts only while nothing arrives from any server. If it times out, run is
 // called with the ended context, and so supplies the error. run must not call RunTransfer.
 func (p *Pool) RunTransfer(ctx context.Context, description Transfer, timeout time.Duration, run func(context.Context) error) error {
-	ctx, cancel := progress.WithTimeout(ctx, timeout)
-	defer cancel()
-	size := description.BlockCount * format.SealedBlockSize
-	if size == 0 {
+	if description.BlockCount == 0 {
+		ctx, cancel := progress.WithTimeout(ctx, timeout)
+		defer cancel()
 		return run(ctx)
 	}
-	w := &p.windows[description.Direction]
-	t := &transfer{size: int64(size), class: &w.classes[0], timer: progress.GetTimer(ctx), isUrgent: description.IsUrgent}
-	if size > maxSmallTransferSize {
-		t.class = &w.classes[1]
-	}
-	if !w.tryAdmit(t) {
+	t := p.newTransfer(ctx, description, timeout)
+	if !t.window.tryAdmit(t, true) {
 		select {
 		case <-t.admitted:
-		case <-ctx.Done():
+		case <-t.Done():
 		case <-p.ctx.Done():
 		}
 	}
+	return t.run(run)
+}
+
+// TryBeginTransfer admits a transfer whose caller sends a request and turns to other work. It returns nil if the window
+// has no room. Resume or Discard must follow.
+func (p *Pool) TryBeginTransfer(ctx context.Context, description Transfer, timeout time.Duration) *ActiveTransfer {
+	if t := p.newTransfer(ctx, description, timeout); t.window.tryAdmit(t, false) {
+		return t
+	}
+	return nil
+}
+
+// Resume completes the transfer like RunTransfer. The time until now does not count toward its timeout.
+// ctx is that of TryBeginTransfer, or derived from it.
+func (t *ActiveTransfer) Resume(ctx context.Context, run func(context.Context) error) error {
+	if ctx.Done() != t.Context.Context.Done() {
+		defer context.AfterFunc(ctx, t.Cancel)()
+	}
+	t.timer.ExtendToNow()
+	return t.run(run)
+}
+
+// Discard ends the transfer without a result.
+func (t *ActiveTransfer) Discard() {
+	t.window.endTransfer(t, false)
+	t.Cancel()
+}
+
+func (p *Pool) newTransfer(ctx context.Context, description Transfer, timeout time.Duration) *ActiveTransfer {
+	w := &p.windows[description.Direction]
+	t := &ActiveTransfer{window: w, size: int64(description.BlockCount) * format.SealedBlockSize, class: &w.classes[0], isUrgent: description.IsUrgent}
+	if t.size > maxSmallTransferSize {
+		t.class = &w.classes[1]
+	}
+	t.Initialize(ctx, timeout)
+	t.timer = progress.GetTimer(&t.Context)
+	return t
+}
+
+func (t *ActiveTransfer) run(run func(context.Context) error) error {
+	defer t.Cancel()
 	isDelivered := false
-	defer func() { w.endTransfer(t, isDelivered) }()
-	err := run(ctx)
+	defer func() { t.window.endTransfer(t, isDelivered) }()
+	err := run(&t.Context)
 	isDelivered = err == nil
 	return err
 }
@@ -102,14 +143,17 @@ func (p *Pool) NeedsConcurrency(direction Direction) bool {
 	return w.rate.NeedsConcurrency
 }
 
-// tryAdmit queues t if it returns false.
-func (w *window) tryAdmit(t *transfer) bool {
+// tryAdmit queues t if it returns false and mayQueue is set.
+func (w *window) tryAdmit(t *ActiveTransfer, mayQueue bool) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	class := t.class
 	if len(class.waiting) == 0 && w.hasRoomLocked(class) {
 		w.admitLocked(t)
 		return true
+	}
+	if !mayQueue {
+		return false
 	}
 	index := len(class.waiting)
 	for t.isUrgent && index > 0 && !class.waiting[index-1].isUrgent {
@@ -124,10 +168,10 @@ func (w *window) hasRoomLocked(class *transferClass) bool {
 	return class.activeBytes == 0 || class.activeBytes < w.rate.WindowSize
 }
 
-func (w *window) admitLocked(t *transfer) {
+func (w *window) admitLocked(t *ActiveTransfer) {
 	t.measured = w.rate.BeginTransfer(time.Now())
 	t.class.activeBytes += t.size
-	w.active[t] = struct{}{}
+	t.activeIndex, w.active = len(w.active), append(w.active, t)
 }
 
 func (w *window) admitWaitingLocked() {
@@ -143,15 +187,17 @@ func (w *window) admitWaitingLocked() {
 	}
 }
 
-func (w *window) endTransfer(t *transfer, isDelivered bool) {
+func (w *window) endTransfer(t *ActiveTransfer, isDelivered bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if t.measured.StartTime.IsZero() {
-		t.class.waiting = slices.DeleteFunc(t.class.waiting, func(other *transfer) bool { return other == t })
+		t.class.waiting = slices.DeleteFunc(t.class.waiting, func(other *ActiveTransfer) bool { return other == t })
 		return
 	}
 	t.setStalled(true)
-	delete(w.active, t)
+	last := len(w.active) - 1
+	w.active[t.activeIndex], w.active[last].activeIndex = w.active[last], t.activeIndex
+	w.active[last], w.active = nil, w.active[:last]
 	var deliveredSize int64
 	if isDelivered {
 		deliveredSize = t.size
@@ -176,7 +222,7 @@ func (w *window) releaseStalledLocked(now time.Time) {
 	w.scanTime = now
 	stallTime, isLinkIdle := w.link.GetStallTime()
 	var stalledBytes int64
-	for t := range w.active {
+	for _, t := range w.active {
 		if t.setStalled(t.measured.StartTime.Before(stallTime) && t.timer.GetState().ProgressTime.Before(stallTime)); t.isStalled {
 			stalledBytes += t.size
 		}
@@ -193,7 +239,7 @@ func (w *window) releaseStalledLocked(now time.Time) {
 	}
 }
 
-func (t *transfer) setStalled(isStalled bool) {
+func (t *ActiveTransfer) setStalled(isStalled bool) {
 	switch {
 	case isStalled && !t.isStalled:
 		t.class.activeBytes -= t.size

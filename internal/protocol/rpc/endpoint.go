@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/peer"
+)
+
+// Endpoint is a caller's handle on one server of a Pool. It remembers the connection, so its methods take no lock of the pool.
+// It is safe for concurrent use.
+type Endpoint struct {
+	conn   atomic.Pointer[clientConn]
+	pool   *Pool
+	target endpoint
+}
+
+// NewEndpoint does not connect.
+func (p *Pool) NewEndpoint(address string, role Role) *Endpoint {
+	return &Endpoint{pool: p, target: endpoint{address, role}}
+}
+
+// GetAddress returns the argument of NewEndpoint.
+func (e *Endpoint) GetAddress() string { return e.target.address }
+
+// getConn is Pool.getConn. The pool replaces a connection only after it has failed.
+func (e *Endpoint) getConn(create bool) *clientConn {
+	conn := e.conn.Load()
+	if conn == nil || conn.failure.Load() != nil {
+		conn = e.pool.getConn(e.target, create)
+		e.conn.Store(conn)
+	}
+	return conn
+}
+
+// GetStatus is Pool.GetServerStatus.
+func (e *Endpoint) GetStatus() ServerStatus {
+	if conn := e.getConn(false); conn != nil {
+		return conn.getStatus()
+	}
+	return ServerStatus{}
+}
+
+// GetHealth is a cheaper GetStatus.
+func (e *Endpoint) GetHealth() peer.Health {
+	if conn := e.getConn(false); conn != nil {
+		return conn.monitor.GetHealth()
+	}
+	return peer.Health{}
+}
+
+// RecordLateness sets the LateTime of the server.
+func (e *Endpoint) RecordLateness() {
+	if conn := e.getConn(false); conn != nil {
+		conn.monitor.RecordLateness(time.Now())
+	}
+}
