@@ -27,7 +27,7 @@ import (
 const (
 	followInterval = 2 * timing.CallTimeout
 	followTimeout  = timing.FailoverTimeout
-	// maxCachedGroup is above every real group. A forged file ID can name a higher one.
+	// maxCachedGroup is above every existing group. A server also answers, with an error, for one that does not exist.
 	maxCachedGroup = 1 << 12
 )
 
