@@ -126,5 +126,8 @@ func printBenchResult(output io.Writer, result *bench.Result) error {
 		}
 		fmt.Fprintf(table, "Per operation, all servers together handled %.2f requests and %s.\n", total.Requests, formatBytes(total.Bytes))
 	}
+	for _, role := range slices.Sorted(maps.Keys(result.CPUMicrosecondsPerOp)) {
+		fmt.Fprintf(table, "CPU time per operation, %s: %.0f µs\n", role, result.CPUMicrosecondsPerOp[role])
+	}
 	return table.Flush()
 }

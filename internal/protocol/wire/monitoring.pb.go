@@ -23,8 +23,10 @@ const (
 
 // RequestStats holds the totals of a server's methods since it started.
 type RequestStats struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Methods       []*RequestStats_Method `protobuf:"bytes,1,rep,name=methods,proto3" json:"methods,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Methods []*RequestStats_Method `protobuf:"bytes,1,rep,name=methods,proto3" json:"methods,omitempty"`
+	// The user and system time of the server's process, or 0 if it is unknown.
+	CpuTimeUs     uint64 `protobuf:"varint,2,opt,name=cpu_time_us,json=cpuTimeUs,proto3" json:"cpu_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *RequestStats) GetMethods() []*RequestStats_Method {
 		return x.Methods
 	}
 	return nil
+}
+
+func (x *RequestStats) GetCpuTimeUs() uint64 {
+	if x != nil {
+		return x.CpuTimeUs
+	}
+	return 0
 }
 
 type RequestStats_Method struct {
@@ -139,9 +148,10 @@ var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\ablindfs\"\xd8\x01\n" +
+	"\x10monitoring.proto\x12\ablindfs\"\xf8\x01\n" +
 	"\fRequestStats\x126\n" +
-	"\amethods\x18\x01 \x03(\v2\x1c.blindfs.RequestStats.MethodR\amethods\x1a\x8f\x01\n" +
+	"\amethods\x18\x01 \x03(\v2\x1c.blindfs.RequestStats.MethodR\amethods\x12\x1e\n" +
+	"\vcpu_time_us\x18\x02 \x01(\x04R\tcpuTimeUs\x1a\x8f\x01\n" +
 	"\x06Method\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0elatency_counts\x18\x02 \x03(\x04R\rlatencyCounts\x12#\n" +

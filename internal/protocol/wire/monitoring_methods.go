@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/blindfs/blindfs/internal/protocol/rpc"
+import (
+	"github.com/blindfs/blindfs/internal/base/cputime"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
 
 // Methods that read the counters of one server.
 var (
@@ -10,7 +13,7 @@ var (
 
 // NewRequestStats returns the current totals of server.
 func NewRequestStats(server *rpc.Server) *RequestStats {
-	stats := &RequestStats{}
+	stats := &RequestStats{CpuTimeUs: uint64(cputime.GetTotal().Microseconds())}
 	for _, method := range server.GetStats() {
 		stats.Methods = append(stats.Methods, &RequestStats_Method{
 			Name: method.Name, LatencyCounts: method.LatencyCounts[:], RequestBytes: method.RequestBytes, ResponseBytes: method.ResponseBytes,

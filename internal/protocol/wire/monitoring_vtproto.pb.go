@@ -119,6 +119,11 @@ func (m *RequestStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CpuTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuTimeUs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Methods) > 0 {
 		for iNdEx := len(m.Methods) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Methods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -172,6 +177,9 @@ func (m *RequestStats) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CpuTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -441,6 +449,25 @@ func (m *RequestStats) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuTimeUs", wireType)
+			}
+			m.CpuTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,8 +60,8 @@ type Volume interface {
 
 	GetTraffic() rpc.Traffic
 	GetCluster(ctx context.Context) (*wire.ClusterInfo, error)
-	// ReadServerLoad returns the sum of all servers' counters, by method.
-	ReadServerLoad(ctx context.Context) (map[string]MethodLoad, error)
+	// ReadServerLoad returns the sum of all servers' counters.
+	ReadServerLoad(ctx context.Context) (*Load, error)
 }
 
 // Config describes a run.
@@ -132,8 +132,8 @@ type run struct {
 	files     []*largeFile
 	logs      []*sharedLog
 	rotation  rotationTimer
-	// serverLoad is the total of the measured phase, or nil.
-	serverLoad map[string]MethodLoad
+	// load is the total of the measured phase.
+	load *Load
 }
 
 // Run executes a benchmark. Failed operations and wrong answers are counted in the result. An error
@@ -182,7 +182,7 @@ func Run(ctx context.Context, config Config) (result *Result, err error) {
 		return nil, err
 	}
 	err = r.verifyAll(ctx)
-	return r.recorder.getResult(&r.Config, r.serverLoad), err
+	return r.recorder.getResult(&r.Config, r.load), err
 }
 
 // generateLoad connects the workers, runs the phases up to the measurement and closes the workers.
@@ -218,7 +218,7 @@ func (r *run) generateLoad(ctx context.Context, control Volume) error {
 	if r.OnMeasure != nil {
 		defer r.OnMeasure()()
 	}
-	r.serverLoad = measureServerLoad(ctx, control, func() {
+	r.load = measureLoad(ctx, control, func() {
 		r.recorder.startMeasurement()
 		r.runPhase(ctx, r.Duration)
 		r.recorder.stopMeasurement(r.Duration)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/cputime"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -25,7 +26,7 @@ func (v *sdkVolume) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	return v.connection.Meta().GetCluster(ctx)
 }
 
-func (v *sdkVolume) ReadServerLoad(ctx context.Context) (map[string]MethodLoad, error) {
+func (v *sdkVolume) ReadServerLoad(ctx context.Context) (*Load, error) {
 	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
 	defer cancel()
 	cluster, err := v.GetCluster(ctx)
@@ -33,23 +34,26 @@ func (v *sdkVolume) ReadServerLoad(ctx context.Context) (map[string]MethodLoad, 
 		return nil, err
 	}
 	var mutex sync.Mutex
-	totals, storage := map[string]MethodLoad{}, cluster.Placement.GetServers()
+	totals, storage := newLoad(), cluster.Placement.GetServers()
 	return totals, runParallel(ctx, len(storage)+len(cluster.MetaAddresses), func(ctx context.Context, index int) (err error) {
 		var stats *wire.RequestStats
+		role := rpc.RoleStorage
 		if index >= len(storage) {
+			role = rpc.RoleMeta
 			stats, err = wire.GetMetaStats.Call(ctx, v.connection.Pool(), cluster.MetaAddresses[index-len(storage)], &wire.Empty{})
 		} else if !storage[index].Down {
 			stats, err = wire.GetStorageStats.Call(ctx, v.connection.Pool(), storage[index].Address, &wire.Empty{})
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		totals.CPUTimes[role.String()] += time.Duration(stats.GetCpuTimeUs()) * time.Microsecond
 		for _, method := range stats.GetMethods() {
-			total := totals[method.Name]
+			total := totals.Methods[method.Name]
 			total.Bytes += float64(method.RequestBytes + method.ResponseBytes)
 			for _, count := range method.LatencyCounts {
 				total.Requests += float64(count)
 			}
-			totals[method.Name] = total
+			totals.Methods[method.Name] = total
 		}
 		return err
 	})
@@ -77,23 +81,48 @@ type MethodLoad struct {
 	Bytes    float64 `json:"bytes"`
 }
 
-// measureServerLoad returns the increase of the servers' counters while run runs. The result is nil if a server
-// did not give them or has restarted. Only an administrator of the cluster may read them.
-func measureServerLoad(ctx context.Context, control Volume, run func()) map[string]MethodLoad {
+// Load holds the totals of a cluster and its clients.
+type Load struct {
+	Methods map[string]MethodLoad
+	// CPUTimes has the sum over the processes of each role.
+	CPUTimes map[string]time.Duration
+}
+
+func newLoad() *Load { return &Load{map[string]MethodLoad{}, map[string]time.Duration{}} }
+
+// measureLoad returns the increase of the counters while run runs. It leaves out those of the servers if one did not give them or
+// has restarted. Only an administrator of the cluster may read them.
+func measureLoad(ctx context.Context, control Volume, run func()) *Load {
 	before, err := control.ReadServerLoad(ctx)
-	if run(); err != nil {
-		return nil
+	startCPUTime := cputime.GetTotal()
+	run()
+	increase, clientCPUTime := newLoad(), cputime.GetTotal()-startCPUTime
+	if err == nil {
+		if after, err := control.ReadServerLoad(ctx); err == nil {
+			increase = after.subtract(before)
+		}
 	}
-	after, err := control.ReadServerLoad(ctx)
-	if err != nil {
-		return nil
+	if clientCPUTime > 0 {
+		increase.CPUTimes[rpc.RoleClient.String()] = clientCPUTime
 	}
-	increase := map[string]MethodLoad{}
-	for name, total := range after {
-		if requests := total.Requests - before[name].Requests; requests > 0 {
-			increase[name] = MethodLoad{requests, total.Bytes - before[name].Bytes}
+	return increase
+}
+
+// subtract returns an empty Load if a counter has fallen.
+func (l *Load) subtract(before *Load) *Load {
+	increase := newLoad()
+	for name, total := range l.Methods {
+		if requests := total.Requests - before.Methods[name].Requests; requests > 0 {
+			increase.Methods[name] = MethodLoad{requests, total.Bytes - before.Methods[name].Bytes}
 		} else if requests < 0 {
-			return nil
+			return newLoad()
+		}
+	}
+	for role, total := range l.CPUTimes {
+		if cpuTime := total - before.CPUTimes[role]; cpuTime > 0 {
+			increase.CPUTimes[role] = cpuTime
+		} else if cpuTime < 0 {
+			return newLoad()
 		}
 	}
 	return increase

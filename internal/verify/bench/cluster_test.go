@@ -38,5 +38,8 @@ func TestTrafficIsReportedPerOperation(t *testing.T) {
 		require.GreaterOrEqual(t, result.MessagesPerOp, 2*result.StepsPerOp)
 		require.Greater(t, result.WireBytesPerOp, float64(format.SealedBlockSize))
 		require.InEpsilon(t, 1, result.ServerLoadPerOp[wire.Commit.Name()].Requests, 0.1)
+		for _, role := range []string{"client", "meta", "storage"} {
+			require.Positive(t, result.CPUMicrosecondsPerOp[role], role)
+		}
 	})
 }

@@ -114,6 +114,6 @@ func (*memoryVolume) GetTraffic() rpc.Traffic { return rpc.Traffic{} }
 
 func (v *memoryVolume) GetCluster(context.Context) (*wire.ClusterInfo, error) { return v.cluster, nil }
 
-func (*memoryVolume) ReadServerLoad(context.Context) (map[string]MethodLoad, error) {
-	return map[string]MethodLoad{}, nil
+func (*memoryVolume) ReadServerLoad(context.Context) (*Load, error) {
+	return newLoad(), nil
 }

@@ -49,6 +49,8 @@ type Result struct {
 	VerifiedBytes int64              `json:"verified_bytes"`
 	// ServerLoadPerOp divides all that the cluster served during the measurement by Operations, for each method.
 	ServerLoadPerOp map[string]MethodLoad `json:"server_load_per_op,omitempty"`
+	// CPUMicrosecondsPerOp does the same for the CPU time of each role. That of the clients is this process's, with its verification.
+	CPUMicrosecondsPerOp map[string]float64 `json:"cpu_us_per_op,omitempty"`
 	// Timeline has the top-level figures of the operations that ended in each second after StartTime.
 	Timeline []Figures `json:"timeline,omitempty"`
 }
@@ -203,19 +205,22 @@ func (r *recorder) add(kind operationType, s sample, err error) {
 	}
 }
 
-func (r *recorder) getResult(config *Config, serverLoad map[string]MethodLoad) *Result {
+func (r *recorder) getResult(config *Config, load *Load) *Result {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := &Result{
-		Figures: r.total.getFigures(r.elapsed), ByType: map[string]Figures{}, ServerLoadPerOp: map[string]MethodLoad{},
+		Figures: r.total.getFigures(r.elapsed), ByType: map[string]Figures{}, ServerLoadPerOp: map[string]MethodLoad{}, CPUMicrosecondsPerOp: map[string]float64{},
 		Workload: config.Workload, ClientCount: config.ClientCount, Rate: config.Rate, Seed: config.Seed,
 		StartTime: r.start, Seconds: r.elapsed.Seconds(), VerifiedBytes: r.verifiedBytes,
 	}
 	for kind, figures := range r.byType {
 		result.ByType[string(kind)] = figures.getFigures(r.elapsed)
 	}
-	for name, total := range serverLoad {
-		operationCount := float64(max(result.Operations, 1))
+	operationCount := float64(max(result.Operations, 1))
+	for role, cpuTime := range load.CPUTimes {
+		result.CPUMicrosecondsPerOp[role] = float64(cpuTime.Microseconds()) / operationCount
+	}
+	for name, total := range load.Methods {
 		result.ServerLoadPerOp[name] = MethodLoad{total.Requests / operationCount, total.Bytes / operationCount}
 	}
 	if config.Timeline {
