@@ -1,6 +1,7 @@
 package content
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,5 +42,28 @@ func TestBlockCacheAdoptsNewWorkingSet(t *testing.T) {
 				require.True(t, writeCachedBlock(cache, index) || pass < 3, "block %d", index)
 			}
 		}
+	}
+}
+
+func TestBlockCacheReturnsTheLastPlaintextOfEachKey(t *testing.T) {
+	for _, capacity := range []int{1, 3, 16} {
+		random, cache := rand.New(rand.NewPCG(1, 1)), newBlockCache(int64(capacity)*format.BlockSize)
+		expected, plaintext, hitCount := map[blockKey]byte{}, newPlaintext(), 0
+		for step := range 10_000 {
+			key := blockKey{index: random.Uint64N(uint64(3 * capacity))}
+			if writeID, isCached := cache.useBlock(key, plaintext); isCached {
+				require.Equal(t, [2]byte{expected[key], expected[key]}, [2]byte{writeID[0], plaintext[format.BlockSize-1]})
+				hitCount++
+			}
+			key.index = random.Uint64N(uint64(3 * capacity))
+			expected[key], plaintext[format.BlockSize-1] = byte(step), byte(step)
+			if cache.setBlock(key, format.WriteID{byte(step)}, plaintext); step%1000 == 999 {
+				cache.trim(capacity / 2)
+				require.Equal(t, capacity/2, cache.countBlocksLocked())
+			}
+			require.LessOrEqual(t, cache.countBlocksLocked(), capacity)
+			require.LessOrEqual(t, len(cache.entries), 2*capacity)
+		}
+		require.Greater(t, hitCount, 2000)
 	}
 }
