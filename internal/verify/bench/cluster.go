@@ -29,7 +29,7 @@ func (v *sdkVolume) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 func (v *sdkVolume) ReadServerLoad(ctx context.Context) (*Load, error) {
 	ctx, cancel := context.WithTimeout(ctx, statsTimeout)
 	defer cancel()
-	cluster, err := v.GetCluster(ctx)
+	cluster, err := v.connection.Meta().RefreshCluster(ctx) // The cached map may precede the registration of a storage server.
 	if err != nil {
 		return nil, err
 	}
