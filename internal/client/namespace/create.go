@@ -29,6 +29,8 @@ type NewInode struct {
 	Device uint64
 	// Data is the initial contents of a regular file.
 	Data []byte
+	// IsHeld saves the round trip of an OpenHeld that follows Create.
+	IsHeld bool
 }
 
 // InheritFrom returns n as a new child of a directory with parentMode and parentGID. A setgid directory
@@ -86,7 +88,9 @@ func (t *Tree) CreateUnlinked(ctx context.Context, inode NewInode) (Info, *Handl
 		}
 		return Info{}, nil, err
 	}
-	return info, t.openHandle(c.id, c.holdToken, c.sessionID), nil
+	handle := t.openHandle(c.id, c.holdToken, c.sessionID)
+	t.handles.confirmCreatedHold(handle.file, c.sessionID)
+	return info, handle, nil
 }
 
 // creation is a Create or CreateUnlinked in progress.
@@ -173,6 +177,13 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	if c.name != nil {
 		entries = append(entries, *c.name)
 	}
+	var held *openFile
+	if c.name != nil && c.inode.IsHeld && t.volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+		handle := t.Open(c.id) // A concurrent open of the new name must use the same token.
+		defer handle.Close()
+		held, c.holdToken = handle.file, handle.file.token
+		t.handles.requestHold(held, c.sessionID)
+	}
 	view, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
 		if request.Operation.Session != c.sessionID {
 			return errCreatorReplaced
@@ -186,6 +197,7 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 			SealedAttributes: sealVersioned(keys.File(c.id), seal.PurposeAttributes, 1, padded).Sealed,
 			HoldToken:        c.holdToken,
 			IsFromSpare:      c.isFromSpare,
+			IsHeld:           held != nil,
 		}
 		if c.name != nil {
 			create.SealedName = c.name.buildValue(keys, c.id).SealedName
@@ -204,6 +216,9 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 			t.discardContents(c.id, c.sessionID)
 		}
 		return Info{}, err
+	}
+	if held != nil && view.GetInode().GetHoldCount() > 0 {
+		t.handles.confirmCreatedHold(held, c.sessionID)
 	}
 	t.recentInodes.Add(c.id, view.Inode)
 	opened, err := t.openInode(ctx, c.id, view)

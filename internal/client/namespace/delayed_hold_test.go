@@ -40,7 +40,7 @@ func runWithHeldFile(t *testing.T, test func(*heldFile)) {
 		f := &heldFile{T: t, cluster: cluster, holder: cluster.OpenVolume("holder"), other: cluster.OpenVolume("other")}
 		info, err := f.other.Create(t.Context(), format.RootID, "file", namespace.NewInode{Data: []byte("old")})
 		require.NoError(t, err)
-		f.handle, err = f.holder.OpenHeld(t.Context(), info.ID)
+		f.handle, err = f.holder.OpenHeld(t.Context(), info.ID, nil)
 		require.NoError(t, err)
 		defer f.handle.Close()
 		f.id, f.request = info.ID, first.Load()
@@ -88,7 +88,7 @@ func TestIgnoredHoldIsSentAgain(t *testing.T) {
 		f.resendRequest()
 		info, err := f.other.Create(f.Context(), format.RootID, "second", namespace.NewInode{Data: []byte("new")})
 		require.NoError(f, err)
-		handle, err := f.holder.OpenHeld(f.Context(), info.ID)
+		handle, err := f.holder.OpenHeld(f.Context(), info.ID, nil)
 		require.NoError(f, err)
 		defer handle.Close()
 		require.NoError(f, f.other.Unlink(f.Context(), format.RootID, "second"))

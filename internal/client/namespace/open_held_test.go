@@ -22,11 +22,11 @@ func TestOpenHeldOutlastsImmediatePartition(t *testing.T) {
 		defer holder.EnableSessionRecovery()()
 		info, err := other.Create(ctx, format.RootID, "file", namespace.NewInode{Data: []byte("old")})
 		require.NoError(t, err)
-		handle, err := holder.OpenHeld(ctx, info.ID)
+		handle, err := holder.OpenHeld(ctx, info.ID, nil)
 		require.NoError(t, err)
 		requestCount := recorder.holdCount.Load()
 		handle.Close()
-		handle, err = holder.OpenHeld(ctx, info.ID)
+		handle, err = holder.OpenHeld(ctx, info.ID, nil)
 		require.NoError(t, err)
 		require.Equal(t, requestCount, recorder.holdCount.Load(), "the second open reuses the hold")
 
@@ -43,7 +43,7 @@ func TestOpenHeldOutlastsImmediatePartition(t *testing.T) {
 		// The shard ignores the periodic hold of this handle, which must not count as proof of the inode.
 		defer holder.Open(info.ID).Close()
 		time.Sleep(2 * time.Second)
-		_, err = holder.OpenHeld(ctx, info.ID)
+		_, err = holder.OpenHeld(ctx, info.ID, nil)
 		require.ErrorIs(t, err, errcode.FileDeleted)
 	})
 }

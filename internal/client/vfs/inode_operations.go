@@ -24,7 +24,7 @@ type entryOperations interface {
 	RemoveDirectory(ctx context.Context, parent format.FileID, name string) error
 	Rename(ctx context.Context, oldParent format.FileID, oldName string, newParent format.FileID, newName string, flags namespace.RenameFlags) error
 	Open(id format.FileID) *namespace.Handle
-	OpenHeld(ctx context.Context, id format.FileID) (*namespace.Handle, error)
+	OpenHeld(ctx context.Context, id format.FileID, predict namespace.OpenPredictor) (*namespace.Handle, error)
 }
 
 // attributeOperations are documented in namespace.Tree.

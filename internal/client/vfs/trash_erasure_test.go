@@ -254,7 +254,7 @@ func TestWriterCannotDestroyTrash(t *testing.T) {
 
 		require.ErrorIs(t, writer.EmptyTrash(ctx), errcode.PermissionDenied)
 		require.ErrorIs(t, writer.SetTrashPolicy(ctx, vfs.TrashPolicy{MaxEntryCount: 1, MaxBytes: 1 << 20}), errcode.PermissionDenied)
-		_, err := writer.tree.OpenHeld(ctx, id)
+		_, err := writer.tree.OpenHeld(ctx, id, nil)
 		require.ErrorIs(t, err, errcode.FileDeleted)
 		err = writer.tree.Truncate(ctx, id, 0)
 		require.ErrorIs(t, err, errcode.FileDeleted)

@@ -54,7 +54,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
-		hold, err := f.volume.OpenHeld(ctx, file.id)
+		hold, err := f.volume.OpenHeld(ctx, file.id, f.prefetcher.RecordOpen(file.id))
 		if err != nil {
 			return err
 		}
@@ -67,9 +67,11 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		var occupant nameOccupant
+		inode := describeInode(in.Caller, in.Mode)
+		inode.IsHeld = true
 		for {
 			var history content.WriteHistory
-			info, err := f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, describeInode(in.Caller, in.Mode))
+			info, err := f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, inode)
 			hasEffect := err == nil || in.Flags&syscall.O_TRUNC != 0
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
 				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) || errors.Is(err, content.ErrNameChanged) {
@@ -82,7 +84,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err != nil {
 				return info, err
 			}
-			hold, err := f.volume.OpenHeld(ctx, info.ID)
+			hold, err := f.volume.OpenHeld(ctx, info.ID, nil)
 			if err == nil {
 				out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 				f.handles.get(out.Fh).file.IncludeCommit(&history)
@@ -152,7 +154,7 @@ func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *
 			return info, err
 		}
 		defer sessionHold.Close()
-		hold, err := f.volume.OpenHeld(ctx, info.ID) // It makes the hold outlast the session.
+		hold, err := f.volume.OpenHeld(ctx, info.ID, nil) // It makes the hold outlast the session.
 		if err == nil {
 			out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 		}

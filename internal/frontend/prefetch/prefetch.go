@@ -51,7 +51,7 @@ type directory struct {
 	files          []smallFile
 }
 
-// Prefetcher serves one volume, and does nothing without read leases. It is safe for concurrent use.
+// Prefetcher serves one volume, and predicts only opens without read leases. It is safe for concurrent use.
 type Prefetcher struct {
 	volume *vfs.Inodes
 
@@ -63,6 +63,7 @@ type Prefetcher struct {
 	unreadFiles *simplelru.LRU[format.FileID, format.FileID]
 	// readTimes are those of the last two reads of unreadFiles, the earlier first.
 	readTimes [2]time.Time
+	opens     openHistory
 }
 
 // New returns a Prefetcher for volume.
@@ -71,16 +72,17 @@ func New(volume *vfs.Inodes) *Prefetcher {
 	// These fail only for a size below 1.
 	p.directories, _ = simplelru.NewLRU[format.FileID, *directory](maxDirectories, nil)
 	p.unreadFiles, _ = simplelru.NewLRU[format.FileID, format.FileID](maxFiles, nil)
+	p.opens.pages, _ = simplelru.NewLRU[format.FileID, *unopenedFiles](maxFiles, nil)
 	return p
 }
 
 // RecordListing takes a page that a program has listed. The prefetches that it starts end with lifetime.
 func (p *Prefetcher) RecordListing(lifetime context.Context, id, parentID format.FileID, entries []namespace.PositionedEntry) {
-	if !p.volume.HasReadLeases() {
-		return
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.opens.addPage(entries); !p.volume.HasReadLeases() {
+		return
+	}
 	listed := p.addDirectory(id, entries)
 	parent, ok := p.directories.Get(parentID)
 	if !ok || parent == listed {
@@ -131,6 +133,7 @@ func (p *Prefetcher) ClearHistory() {
 	defer p.mutex.Unlock()
 	p.directories.Purge()
 	p.unreadFiles.Purge()
+	p.opens.pages.Purge()
 }
 
 func isRecent(stepTime time.Time) bool { return time.Since(stepTime) < maxStepInterval }

@@ -31,9 +31,9 @@ const (
 // fixture has a distant reader of a tree. The clock is virtual, so elapsed time counts its round trips.
 type fixture struct {
 	*testing.T
-	reader, writer            *client.Volume
-	prefetcher                *prefetch.Prefetcher
-	listingCount, lookupCount atomic.Int64
+	reader, writer                       *client.Volume
+	prefetcher                           *prefetch.Prefetcher
+	listingCount, lookupCount, holdCount atomic.Int64
 }
 
 func runFixture(t *testing.T, hasLeases bool, test func(*fixture)) {
@@ -61,7 +61,11 @@ func runFixture(t *testing.T, hasLeases bool, test func(*fixture)) {
 }
 
 func (f *fixture) countRequest(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-	switch request.(type) {
+	switch request := request.(type) {
+	case *wire.UpdateHoldsRequest:
+		if request.RequireInodes {
+			f.holdCount.Add(1)
+		}
 	case *wire.ListDirectoryRequest:
 		f.listingCount.Add(1)
 	case *wire.LookupRequest:
@@ -140,5 +144,18 @@ func TestChangeAfterPrefetchIsSeen(t *testing.T) {
 		require.GreaterOrEqual(f, f.lookupCount.Load(), int64(filesPerDirectory))
 		require.NoError(f, f.writer.WriteAt(f.Context(), files[2].Info.ID, []byte("new"), 0))
 		require.Equal(f, "new", f.readFile(files[2].Info.ID))
+	})
+}
+
+func TestOpeningWalkRequestsHoldsOncePerDirectory(t *testing.T) {
+	runFixture(t, false, func(f *fixture) {
+		for _, directory := range f.listDirectory(format.RootID) {
+			for _, file := range f.listDirectory(directory.Info.ID) {
+				handle, err := f.reader.OpenHeld(f.Context(), file.Info.ID, f.prefetcher.RecordOpen(file.Info.ID))
+				require.NoError(f, err)
+				handle.Close()
+			}
+		}
+		require.InDelta(f, directoryCount, f.holdCount.Load(), directoryCount/4)
 	})
 }

@@ -2432,7 +2432,9 @@ type ChangeNamespaceRequest_Create struct {
 	SealedName []byte    `protobuf:"bytes,5,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
 	HoldToken  uint64    `protobuf:"fixed64,6,opt,name=hold_token,json=holdToken,proto3" json:"hold_token,omitempty"`
 	// From feature level 2 on: the contents were committed in advance, so a recovery can keep them and lose every write.
-	IsFromSpare   bool `protobuf:"varint,70,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
+	IsFromSpare bool `protobuf:"varint,70,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
+	// From feature level 3 on: the session also holds an inode with a name, unless that exceeds the limit on holds.
+	IsHeld        bool `protobuf:"varint,7,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2512,6 +2514,13 @@ func (x *ChangeNamespaceRequest_Create) GetHoldToken() uint64 {
 func (x *ChangeNamespaceRequest_Create) GetIsFromSpare() bool {
 	if x != nil {
 		return x.IsFromSpare
+	}
+	return false
+}
+
+func (x *ChangeNamespaceRequest_Create) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
 	}
 	return false
 }
@@ -3213,7 +3222,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xff\r\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x98\x0e\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -3231,7 +3240,7 @@ const file_namespace_proto_rawDesc = "" +
 	"conditions\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x12N\n" +
-	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\xfb\x01\n" +
+	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\x94\x02\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -3241,7 +3250,8 @@ const file_namespace_proto_rawDesc = "" +
 	"sealedName\x12\x1d\n" +
 	"\n" +
 	"hold_token\x18\x06 \x01(\x06R\tholdToken\x12\"\n" +
-	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x1a\x8b\x01\n" +
+	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x12\x17\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\x1a\x8b\x01\n" +
 	"\x04Link\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x18\n" +

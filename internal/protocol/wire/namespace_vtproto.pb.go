@@ -1073,6 +1073,16 @@ func (m *ChangeNamespaceRequest_Create) MarshalToSizedBufferVT(dAtA []byte) (int
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.IsHeld {
+		i--
+		if m.IsHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HoldToken != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HoldToken))
@@ -3263,6 +3273,9 @@ func (m *ChangeNamespaceRequest_Create) SizeVT() (n int) {
 	}
 	if m.HoldToken != 0 {
 		n += 9
+	}
+	if m.IsHeld {
+		n += 2
 	}
 	if m.IsFromSpare {
 		n += 3
@@ -6679,6 +6692,26 @@ func (m *ChangeNamespaceRequest_Create) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HoldToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeld = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsFromSpare", wireType)

@@ -6,6 +6,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 const (
@@ -44,7 +45,8 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 	t.tx.Set(t.encodeKey(prefixInode, file), wire.MustMarshal(inode))
 	if create.Key != nil {
 		t.setEntry(create.Key, &wire.EntryValue{Child: create.File, SealedName: create.SealedName})
-	} else {
+	}
+	if create.Key == nil || create.IsHeld && session.CheckUsage(t.tx, uint64(t.volume), session.RecordBytes) == nil {
 		setHold(t.tx, hold{sessionID, address{t.volume, file}, create.HoldToken}, true)
 	}
 	return &wire.InodeView{File: create.File, Inode: t.findInode(file)}, nil

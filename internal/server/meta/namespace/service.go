@@ -92,6 +92,11 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
 		}
 	}
+	if request.GetCreate().GetIsHeld() {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.checkSpace(ctx, request); err != nil {
 		return nil, err
 	}
