@@ -35,10 +35,13 @@ const (
 	opcodeAccess   = 34
 )
 
-// The opcodes of the other requests that fileSystem.handle tells apart.
+// The opcodes of the other requests that the mount tells apart.
 const (
-	opcodeWrite = 16
-	opcodeFlush = 25
+	opcodeWrite      = 16
+	opcodeFsync      = 20
+	opcodeFlush      = 25
+	opcodeOpenDir    = 27
+	opcodeReleaseDir = 29
 )
 
 // activityMonitor counts the requests that have been handled.

@@ -23,6 +23,7 @@ func TestIdleMountPrunesOnlyUnusedInodes(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	logPath := filepath.Join(t.TempDir(), "log")
 	mounted := startMountWithWrapper(t, startCluster(t), 0, []string{"sh", "-c", `exec "$@" 2>"$0"`, logPath}, "--debug")
+	waitUntil(t, "the mount logs INIT", func() bool { return strings.Contains(readFile(t, logPath), "INIT n0 {7.") })
 	if minorVersion, _ := strconv.Atoi(regexp.MustCompile(`INIT n0 \{7\.(\d+)`).FindStringSubmatch(readFile(t, logPath))[1]); minorVersion < 45 {
 		t.Skipf("FUSE 7.%d has no FUSE_NOTIFY_PRUNE", minorVersion)
 	}

@@ -15,9 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// killPollInterval is how often a slow, interrupted request checks whether its caller is being killed.
-const killPollInterval = 200 * time.Millisecond
-
 // errnos maps error classes to errno values. Every other class is EIO.
 var errnos = map[errcode.Code]syscall.Errno{
 	errcode.InvalidArgument:  syscall.EINVAL,
@@ -57,17 +54,9 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 			return fuse.Status(getErrno(err))
 		}
 	}
-	ctx, cancel := context.WithCancel(f.lifetime)
-	defer cancel()
-	// The timer saves a fast request the cost of a goroutine.
 	callerID, isFlush := header.Pid, header.Opcode == opcodeFlush
-	watchdog := time.AfterFunc(killPollInterval, func() {
-		if !isFlush || !caller.IsProcessKilled(callerID) { // The kernel interrupts no request of an exiting process.
-			waitUntilKilled(ctx, interrupt, callerID)
-		}
-		cancel()
-	})
-	defer watchdog.Stop()
+	ctx := &requestContext{fileSystem: f, interrupt: interrupt, threadID: callerID, isFlush: isFlush}
+	defer ctx.end()
 	if !isFlush {
 		if err := f.waitForDirectoryLocks(ctx, callerID); err != nil {
 			return fuse.Status(getErrno(err))
@@ -78,7 +67,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		return fuse.EIO
 	}
 	if header.Opcode == opcodeRead || header.Opcode == opcodeWrite {
-		if f.transferSlots.Acquire(ctx, 1) != nil {
+		if !f.transferSlots.TryAcquire(1) && f.transferSlots.Acquire(ctx, 1) != nil {
 			return fuse.EIO
 		}
 		defer f.transferSlots.Release(1)

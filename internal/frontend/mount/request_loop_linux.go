@@ -9,12 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
@@ -27,16 +24,13 @@ const (
 
 	// maxHeaderSize exceeds what a request or a reply has besides its data.
 	maxHeaderSize = 4096
-	// maxReaderCount bounds the idle workers, each of which holds a thread and a buffer.
-	maxReaderCount = 16
 
 	opcodeForget      = 2
 	opcodeBatchForget = 42
 )
 
 // requestLoop passes the kernel's requests to go-fuse. The worker that reads a request also answers it, which saves a wakeup.
-// One worker always reads, or no caller could be killed: that takes an INTERRUPT and a FLUSH, which can be behind any
-// request. The kernel bounds the workers, with one request per blocked thread and maxBackgroundRequests.
+// The kernel bounds the workers, with one request per blocked thread and maxBackgroundRequests.
 type requestLoop struct {
 	protocol *fuse.ProtocolServer
 	device   *fuseDevice
@@ -44,12 +38,14 @@ type requestLoop struct {
 	// cancelRequests ends the requests in progress.
 	cancelRequests func()
 	buffers        *bufferPool
-	workers        errgroup.Group
-	readerCount    atomic.Int32
+	readers        *readerSet
 }
 
-func newRequestLoop(device *fuseDevice, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, logger *slog.Logger, cancelRequests func()) *requestLoop {
-	return &requestLoop{protocol: fuse.NewProtocolServer(handler, options), device: device, buffers: buffers, logger: logger, cancelRequests: cancelRequests}
+func newRequestLoop(f *fileSystem, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, cancelRequests func()) *requestLoop {
+	return &requestLoop{
+		protocol: fuse.NewProtocolServer(handler, options), device: f.prober.device, readers: &f.readers,
+		buffers: buffers, logger: f.logger, cancelRequests: cancelRequests,
+	}
 }
 
 // run answers requests until the connection ends. It first repeats initRequest, on which their layout depends.
@@ -64,33 +60,28 @@ func (l *requestLoop) run(initRequest *fuse.InitIn) error {
 	if caller.HasForeignProc() {
 		l.logger.Warn("/proc belongs to an outer PID namespace, so every caller counts as outside the mount's; mount a new /proc, as unshare --mount-proc does")
 	}
-	l.workers.Go(l.runWorker)
-	if err := l.workers.Wait(); !errors.Is(err, unix.ENODEV) {
+	if err := l.readers.run(l.runWorker); !errors.Is(err, unix.ENODEV) {
 		return err
 	}
 	return nil
 }
 
-// runWorker answers requests until a read fails, or enough other workers are idle.
+// runWorker starts as a reader. It answers requests until a read fails, or enough other workers read.
 func (l *requestLoop) runWorker() error {
 	buffer, err := l.buffers.getBuffer()
 	if err != nil {
+		l.readers.endRead(&fuse.InHeader{Opcode: opcodeForget})
 		return err
 	}
 	defer l.buffers.putBuffer(buffer)
-	for limit := int32(min(runtime.GOMAXPROCS(0)+1, maxReaderCount)); l.readerCount.Load() < limit; {
-		l.readerCount.Add(1)
+	for isReader := true; isReader; isReader = l.readers.beginRead() {
 		size, err := l.device.readRequest(buffer[:len(buffer)-maxHeaderSize])
-		isLastReader := l.readerCount.Add(-1) == 0
-		if err != nil {
+		if err != nil { // It still counts as a reader, so no other starts.
 			l.cancelRequests()
 			return err
 		}
 		request, header := buffer[:size], (*fuse.InHeader)(unsafe.Pointer(&buffer[0]))
-		// No caller waits for a FORGET, so a burst of them would start every worker.
-		if isLastReader && header.Opcode != opcodeForget && header.Opcode != opcodeBatchForget {
-			l.workers.Go(l.runWorker)
-		}
+		l.readers.endRead(header)
 		if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
 			header.NodeId = secondRootID
 		}

@@ -68,6 +68,7 @@ type fileSystem struct {
 	cache     *pageCache
 	capacity  capacityCache
 	activity  activityMonitor
+	readers   readerSet
 	// transferSlots enforces maxRequestMemory.
 	transferSlots    *semaphore.Weighted
 	directoryWatches directoryWatches
@@ -182,7 +183,7 @@ func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountO
 		return
 	}
 	defer device.file.Close()
-	if err := newRequestLoop(device, handler, options, buffers, s.logger, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
+	if err := newRequestLoop(s.fileSystem, handler, options, buffers, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
 		s.logger.Error("reading requests failed", "error", err)
 	}
 }

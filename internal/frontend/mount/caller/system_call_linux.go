@@ -56,7 +56,8 @@ func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, o
 		if line := string(buffer[:size]); line != "running\n" {
 			return parseSystemCall(line)
 		}
-		time.Sleep(min(attempt*callerPollInterval, maxCallerPollInterval))
+		// time.Sleep would take at least 1 ms in an idle process.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(attempt*callerPollInterval, maxCallerPollInterval)))), nil)
 	}
 	return call, false
 }

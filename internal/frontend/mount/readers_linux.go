@@ -1,0 +1,120 @@
+package mount
+
+// Some worker must read requests while others are blocked, or no caller could be killed: that takes an INTERRUPT and a
+// FLUSH, which can be behind any request. But the kernel wakes waiting readers in turn, so that a lone program would
+// get another thread and CPU for each request. Its requests therefore have one reader, and another starts only when a
+// handler is about to block (requestContext), or has not returned for stallCheckInterval.
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxReaderCount bounds the idle workers, each of which holds a thread and a buffer.
+	maxReaderCount     = 16
+	stallCheckInterval = 2 * time.Millisecond
+
+	// A change of the calling thread adds switchWeight to readerSet.switchScore, and any other request subtracts 1.
+	switchWeight          = 8
+	concurrentSwitchScore = 3 * switchWeight
+	maxSwitchScore        = 8 * switchWeight
+)
+
+// readerSet starts the workers of a requestLoop, and decides which of them read.
+type readerSet struct {
+	workers errgroup.Group
+
+	mutex     sync.Mutex
+	runWorker func() error
+	// readerCount is 0 only while a worker answers a request.
+	readerCount, maxReaderCount int
+	lastThreadID                uint32
+	switchScore                 int
+
+	stallTimer *time.Timer
+	// isTimerSet is cleared by a check that finds hasNewRequest unset.
+	isTimerSet, hasNewRequest bool
+}
+
+// run returns the first error of runWorker, once every worker has returned. A new worker counts as a reader.
+func (s *readerSet) run(runWorker func() error) error {
+	s.mutex.Lock()
+	s.runWorker, s.maxReaderCount = runWorker, min(runtime.GOMAXPROCS(0)+1, maxReaderCount)
+	s.stallTimer, s.isTimerSet = time.AfterFunc(stallCheckInterval, s.checkForStall), true
+	s.startReaderIfNone()
+	s.mutex.Unlock()
+	return s.workers.Wait()
+}
+
+// beginRead reports whether a worker that has answered a request reads the next one. Otherwise it must return.
+func (s *readerSet) beginRead() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readerCount > 0 && s.switchScore < concurrentSwitchScore || s.readerCount >= s.maxReaderCount {
+		return false
+	}
+	s.readerCount++
+	return true
+}
+
+// endRead takes the request that a reader has got.
+func (s *readerSet) endRead(header *fuse.InHeader) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readerCount--
+	if s.hasNewRequest = true; !s.isTimerSet {
+		s.isTimerSet = true
+		s.stallTimer.Reset(stallCheckInterval)
+	}
+	switch header.Opcode {
+	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
+		return // No thread waits for these, and a burst of them would start every worker.
+	}
+	if header.Pid == s.lastThreadID {
+		s.switchScore = max(s.switchScore-1, 0)
+	} else {
+		s.lastThreadID, s.switchScore = header.Pid, min(s.switchScore+switchWeight, maxSwitchScore)
+	}
+	if s.switchScore >= concurrentSwitchScore || !isUsuallyLocal(header.Opcode) {
+		s.startReaderIfNone()
+	}
+}
+
+// isUsuallyLocal reports whether the mount can answer a request from its memory.
+func isUsuallyLocal(opcode uint32) bool {
+	switch opcode {
+	case opcodeLookup, opcodeGetAttr, opcodeGetXAttr, opcodeAccess, opcodeOpen, opcodeRead, opcodeFlush, opcodeFsync, opcodeOpenDir, opcodeReadDir:
+		return true
+	}
+	return false
+}
+
+// prepareToBlock lets other requests proceed while the caller waits.
+func (s *readerSet) prepareToBlock() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startReaderIfNone()
+}
+
+func (s *readerSet) checkForStall() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isTimerSet, s.hasNewRequest = s.hasNewRequest, false; s.isTimerSet {
+		s.stallTimer.Reset(stallCheckInterval)
+	} else {
+		s.startReaderIfNone()
+	}
+}
+
+// startReaderIfNone needs the mutex.
+func (s *readerSet) startReaderIfNone() {
+	if s.readerCount == 0 && s.runWorker != nil {
+		s.readerCount++
+		s.workers.Go(s.runWorker)
+	}
+}
