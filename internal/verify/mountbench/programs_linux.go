@@ -89,6 +89,7 @@ func (r *runner) measureSourceTree() error {
 		step{"`ls -lR`, again", list, checkListing},
 		step{"`cp -r` out", `cd "$REFERENCE"; cp -r tree "$OLDPWD/copy"`, "diff -r source copy"},
 		step{"`git clone`", `git clone -q repository "$MOUNT/clone"`, `cmp source/main.go "$REFERENCE/clone/main.go"`},
+		step{"`grep -r`", `cd "$REFERENCE"; grep -rc --exclude-dir=.git const clone >"$OLDPWD/counts"`, `diff <(cut -d/ -f2- counts | sort) <(grep -rc const source | cut -d/ -f2- | sort)`},
 		// Git reads the files again until it has written an index in a later second than theirs.
 		step{command: "sleep 1"},
 		step{"`git status`, first", status, "test ! -s status"},

@@ -31,19 +31,22 @@ type measurement struct {
 
 var (
 	workloads = map[string]func(*runner) error{
-		"W1":     func(r *runner) error { return r.measureSmallWrites("W1", 1) },
-		"W2":     func(r *runner) error { return r.measureSmallWrites("W2", parallelJobCount) },
-		"W3":     (*runner).measureRandomReads,
-		"W4":     (*runner).measureLargeFile,
-		"W5":     (*runner).measureSharedAppends,
-		"W6":     (*runner).measureTruncates,
-		"W7":     (*runner).measureCreations,
-		"calls":  (*runner).measureCalls,
-		"vim":    (*runner).measureEditor,
-		"tree":   (*runner).measureSourceTree,
-		"sqlite": (*runner).measureDatabase,
+		"W1":        func(r *runner) error { return r.measureSmallWrites("W1", 1) },
+		"W2":        func(r *runner) error { return r.measureSmallWrites("W2", parallelJobCount) },
+		"W3":        (*runner).measureRandomReads,
+		"W4":        (*runner).measureLargeFile,
+		"W5":        (*runner).measureSharedAppends,
+		"W6":        (*runner).measureTruncates,
+		"W7":        (*runner).measureCreations,
+		"mailboxes": (*runner).measureMailboxes,
+		"databases": (*runner).measureLoggedDatabases,
+		"documents": (*runner).measureDocuments,
+		"calls":     (*runner).measureCalls,
+		"vim":       (*runner).measureEditor,
+		"tree":      (*runner).measureSourceTree,
+		"sqlite":    (*runner).measureDatabase,
 	}
-	defaultWorkloads = []string{"W1", "W2", "W3", "W4", "W5", "W6", "W7", "calls", "vim", "tree", "sqlite"}
+	defaultWorkloads = []string{"W1", "W2", "W3", "W4", "W5", "W6", "W7", "mailboxes", "databases", "documents", "calls", "vim", "tree", "sqlite"}
 )
 
 type runner struct {
@@ -53,6 +56,7 @@ type runner struct {
 	duration                       time.Duration
 	fileMiB, largeFileMiB          int
 	packageCount, transactionCount int
+	mailboxMiB, documentCount      int
 	output                         *json.Encoder
 
 	// These belong to the current workload, which has a subdirectory of its name.
@@ -63,8 +67,8 @@ type runner struct {
 
 // runWorkloads continues after a workload has failed or given a wrong result, and returns all such errors.
 func (r *runner) runWorkloads(names []string) (failures error) {
-	if min(r.fileMiB, r.largeFileMiB, r.packageCount, r.transactionCount) < 1 {
-		return errors.New("--file-mib, --large-file-mib, --packages and --transactions must be at least 1")
+	if min(r.fileMiB, r.largeFileMiB, r.packageCount, r.transactionCount, r.mailboxMiB, r.documentCount) < 1 {
+		return errors.New("--file-mib, --large-file-mib, --packages, --transactions, --mailbox-mib and --documents must be at least 1")
 	}
 	// No workload changes a directory that is on the path of another.
 	for _, name := range names {

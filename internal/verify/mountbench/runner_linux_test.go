@@ -15,16 +15,16 @@ func newLocalRunner(t *testing.T, output io.Writer) *runner {
 	directory := t.TempDir()
 	return &runner{
 		system: "local", directories: []string{directory, directory}, output: json.NewEncoder(output),
-		duration: 10 * time.Millisecond, fileMiB: 1, largeFileMiB: 2, packageCount: 1, transactionCount: 1,
+		duration: 10 * time.Millisecond, fileMiB: 1, largeFileMiB: 2, packageCount: 1, transactionCount: 1, mailboxMiB: 1, documentCount: 2,
 	}
 }
 
 func TestLocalDirectoryGivesNoWrongResult(t *testing.T) {
 	var output bytes.Buffer
-	require.NoError(t, newLocalRunner(t, &output).runWorkloads([]string{"W1", "W2", "W3", "W4", "W5", "W6", "W7", "calls"}))
+	require.NoError(t, newLocalRunner(t, &output).runWorkloads([]string{"W1", "W2", "W3", "W4", "W5", "W6", "W7", "mailboxes", "databases", "documents", "calls"}))
 	rows, err := readRows(&output, 0)
 	require.NoError(t, err)
-	require.Len(t, rows, 12)
+	require.Len(t, rows, 15)
 }
 
 func TestLostWriteAndFailedCheckAreCounted(t *testing.T) {
