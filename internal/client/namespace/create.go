@@ -29,6 +29,8 @@ type NewInode struct {
 	Device uint64
 	// Data is the initial contents of a regular file.
 	Data []byte
+	// ModifyTime, unless zero, is that of a regular file until its contents change.
+	ModifyTime time.Time
 	// IsHeld saves the round trip of an OpenHeld that follows Create.
 	IsHeld bool
 }
@@ -161,14 +163,19 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 
 func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	mode := c.inode.Mode & (fs.ModeType | permissionBits)
-	padded, err := padAttributes(&wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target)})
-	if err != nil {
-		return Info{}, err
-	}
+	var err error
 	if c.sessionID, err = t.volume.Client.GetSessionID(ctx); err != nil {
 		return Info{}, err
 	}
 	contents, err := t.prepareContents(ctx, c)
+	if err != nil {
+		return Info{}, err
+	}
+	attributes := &wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target)}
+	if mode.IsRegular() && !c.inode.ModifyTime.IsZero() {
+		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(c.inode.ModifyTime), contents.Generation
+	}
+	padded, err := padAttributes(attributes)
 	if err != nil {
 		return Info{}, err
 	}

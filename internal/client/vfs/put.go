@@ -161,9 +161,9 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	}
 	size, isInline := int64(len(first.Data)), first.IsLast && first.Offset == 0
 	if isInline {
-		inode.Data = first.Data
+		inode.Data, inode.ModifyTime = first.Data, options.ModTime
 	}
-	if isInline && !target.exists && request.replacement == nil && options.ModTime.IsZero() && len(options.ExtendedAttributes) == 0 {
+	if isInline && !target.exists && request.replacement == nil && len(options.ExtendedAttributes) == 0 {
 		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(conditional *client.Volume) error {
 			_, err := conditional.Create(ctx, target.parent, target.name, inode)
 			return err
@@ -186,7 +186,7 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	if !isInline {
 		size, err = v.upload(ctx, info.ID, source, first)
 	}
-	if err == nil && !options.ModTime.IsZero() {
+	if err == nil && !isInline && !options.ModTime.IsZero() {
 		_, err = v.tree.SetAttributes(ctx, info.ID, namespace.AttributeChange{ModifyTime: &options.ModTime})
 	}
 	for name, value := range options.ExtendedAttributes {

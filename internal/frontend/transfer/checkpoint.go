@@ -94,13 +94,17 @@ type fileVersion struct {
 	isRecent bool
 }
 
+func getVolumeKey(info fs.FileInfo) string {
+	attributes := info.Sys().(*vfs.Attributes)
+	return fmt.Sprint(attributes.ID, attributes.Generation, info.Mode(), info.ModTime().UnixNano())
+}
+
 func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion {
 	info, err := c.volume.Lstat(ctx, path)
 	if err != nil {
 		return fileVersion{}
 	}
-	attributes := info.Sys().(*vfs.Attributes)
-	key := fmt.Sprint(attributes.ID, attributes.Generation, info.Mode(), info.ModTime().UnixNano())
+	attributes, key := info.Sys().(*vfs.Attributes), getVolumeKey(info)
 	if c.KeepOwners || c.KeepExtendedAttributes {
 		extended, err := c.volume.ExtendedAttributes(ctx, path)
 		if err != nil {
@@ -119,8 +123,24 @@ func getLocalVersion(_ context.Context, path string) fileVersion {
 	return newLocalVersion(info)
 }
 
+// isFinishedAsListed consults the checkpoint without a request, for the versions that the listings have shown.
+func (c *copier) isFinishedAsListed(ctx context.Context, file *item) bool {
+	switch {
+	case len(c.checkpoint.finished) == 0 || c.KeepOwners || c.KeepExtendedAttributes:
+		return false
+	case c.source == fileSystem(c.volume):
+		return c.checkpoint.renewRecords(ctx, getVolumeKey(file.info), getLocalVersion(ctx, file.destination).key, file.destination)
+	}
+	source := newLocalVersion(file.info)
+	return file.listedCopy != nil && !source.isRecent && c.checkpoint.renewRecords(ctx, source.key, getVolumeKey(file.listedCopy), file.source)
+}
+
 // copyUnlessFinished copies file unless the checkpoint lists it, and then records it.
 func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
+	if c.isFinishedAsListed(ctx, file) {
+		c.Progress.SkippedFileCount.Add(1)
+		return nil
+	}
 	source := c.getSourceVersion(ctx, file.source)
 	if source.key == "" || source.isRecent {
 		return c.copyContent(ctx, file)

@@ -20,6 +20,22 @@ type linkGroup struct {
 	isCopied bool
 }
 
+// addToLinkGroup returns the group of file if that is its first name, and otherwise nil.
+func (c *copier) addToLinkGroup(file *item) *linkGroup {
+	group, key := &linkGroup{names: []*item{file}}, c.getInodeKey(file.info)
+	if key == nil {
+		return group
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known, ok := c.linkGroups[key]; ok {
+		known.names = append(known.names, file)
+		return nil
+	}
+	c.linkGroups[key] = group
+	return group
+}
+
 // isSameSource reports whether a copy of one file stands for the other. A local inode number can have been reused,
 // so the change time must be equal too.
 func isSameSource(first, second fs.FileInfo) bool {

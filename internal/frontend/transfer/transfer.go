@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,6 +96,10 @@ type item struct {
 	source, destination string
 	// info describes the source. For a file that has been copied, it describes what the copy read.
 	info fs.FileInfo
+	// listedCopy describes the destination as a listing of a volume has shown it, or is nil.
+	listedCopy fs.FileInfo
+	// depth is the number of names below the root of the copy.
+	depth int
 	// replacesAnyFile makes a file replace a link or special file at destination, and not be written through it.
 	replacesAnyFile bool
 	// writtenBackKey identifies the version of a local source whose pages have been written back, if any.
@@ -106,7 +109,7 @@ type item struct {
 }
 
 func (i item) getChild(name string) item {
-	return item{source: JoinPath(i.source, name), destination: JoinPath(i.destination, name), replacesAnyFile: true}
+	return item{source: JoinPath(i.source, name), destination: JoinPath(i.destination, name), depth: i.depth + 1, replacesAnyFile: true}
 }
 
 func getWeight(entry item) int64 { return min(1+entry.info.Size()>>20, maxFileWeight) }
@@ -133,6 +136,11 @@ type copier struct {
 	tasks  *errgroup.Group
 	weight *semaphore.Weighted
 
+	// directorySlots bounds the directories that are traversed at once.
+	directorySlots *semaphore.Weighted
+
+	// mutex guards the next three fields during the traversal.
+	mutex       sync.Mutex
 	linkGroups  map[any]*linkGroup // by inode
 	symlinks    []item
 	directories []item
@@ -194,7 +202,7 @@ func (c *copier) copyRoot(ctx context.Context, root item) error {
 		return c.syncDirectories(destination)
 	}
 	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
-	c.linkGroups = map[any]*linkGroup{}
+	c.linkGroups, c.directorySlots = map[any]*linkGroup{}, semaphore.NewWeighted(maxConcurrentDirectories)
 	err := c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, stat) })
 	if c.checkpoint != nil {
 		c.checkpoint.close(err == nil)
@@ -227,42 +235,6 @@ func (c *copier) startTask(ctx context.Context, weight int64, task func() error)
 	return nil
 }
 
-func (c *copier) copyDirectory(ctx context.Context, directory item, stat func(context.Context, string) (fs.FileInfo, error)) error {
-	err := c.destination.Mkdir(ctx, directory.destination, 0o700)
-	if errors.Is(err, fs.ErrExist) {
-		var existing fs.FileInfo
-		if existing, err = stat(ctx, directory.destination); err == nil && !existing.IsDir() {
-			err = errcode.New(errcode.NotDirectory, "%s, which is the destination of directory %s", directory.destination, directory.source)
-		} else if err == nil && existing.Mode()&0o700 != 0o700 {
-			err = c.destination.Chmod(ctx, directory.destination, existing.Mode()|0o700)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	c.directories = append(c.directories, directory)
-	entries, err := c.source.ReadDir(ctx, directory.source)
-	if err != nil {
-		return err
-	}
-	checkName := c.newNameCheck(directory.destination)
-	for _, entry := range entries {
-		child := directory.getChild(entry.Name())
-		if c.isExcluded(child.source, entry.IsDir()) {
-			continue
-		}
-		if err = checkName(entry.Name()); err != nil {
-			err = fmt.Errorf("skipped %s: %w", child.source, err)
-		} else if child.info, err = entry.Info(); err == nil {
-			err = c.copyEntry(ctx, child)
-		}
-		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // JoinPath appends name to directory. Unlike path.Join it keeps "..", which may follow a symbolic link.
 func JoinPath(directory, name string) string { return strings.TrimSuffix(directory, "/") + "/" + name }
 
@@ -271,20 +243,18 @@ func (c *copier) copyEntry(ctx context.Context, entry item) error {
 	switch entry.info.Mode().Type() {
 	case 0:
 	case fs.ModeDir:
-		return c.copyDirectory(ctx, entry, c.destination.Lstat)
+		return c.startSubdirectory(ctx, entry)
 	case fs.ModeSymlink:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		c.symlinks = append(c.symlinks, entry)
 		return nil
 	default:
 		return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
 	}
-	group := &linkGroup{names: []*item{&entry}}
-	if key := c.getInodeKey(entry.info); key != nil {
-		if known, ok := c.linkGroups[key]; ok {
-			known.names = append(known.names, &entry)
-			return nil
-		}
-		c.linkGroups[key] = group
+	group := c.addToLinkGroup(&entry)
+	if group == nil {
+		return nil
 	}
 	return c.startTask(ctx, getWeight(entry), func() error {
 		err := c.copyFile(ctx, &entry)
@@ -325,26 +295,10 @@ func (c *copier) syncDirectories(root string) error {
 	return errors.Join(err, tasks.Wait())
 }
 
-// finishDirectories comes last, because adding an entry changes a directory's time and needs write permission.
-func (c *copier) finishDirectories(ctx context.Context) error {
-	for _, directory := range slices.Backward(c.directories) {
-		copied, err := c.destination.Stat(ctx, directory.destination)
-		if err == nil {
-			mode := copied.Mode()&fs.ModeSetgid | c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky) // An inherited setgid bit stays.
-			err = errors.Join(c.copyOptionalAttributes(ctx, directory, directory.destination),
-				c.copyTime(ctx, directory, directory.destination), c.setMode(ctx, directory, directory.destination, mode))
-		}
-		if err := c.failures.recordUnlessFatal(ctx, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (c *copier) copyFile(ctx context.Context, file *item) error {
 	defer c.Progress.FileCount.Add(1)
 	if c.Resume {
-		existing, err := c.destination.Lstat(ctx, file.destination)
+		existing, err := c.describeCopy(ctx, *file, c.destination.Lstat)
 		if err == nil && existing.Mode().IsRegular() && existing.Size() == file.info.Size() && existing.ModTime().Equal(file.info.ModTime()) {
 			c.Progress.SkippedFileCount.Add(1)
 			return nil
