@@ -88,6 +88,9 @@ func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
 	})
 }
 
+// GetForwardedCount returns how many requests of clients have reached this server through a proxy.
+func (s *Server) GetForwardedCount() uint64 { return s.forwardedCount.Load() }
+
 // forwardRequest runs on the proxy.
 func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 	address, caller, share := outer.name, call.caller, &call.account.forwardedCalls
@@ -134,6 +137,9 @@ func (call *serverCall) deliverRequest(inner *envelope, expectedRoles ...Role) {
 	}
 	defer account.conns.Add(-1) // From then on, the request's memory keeps the account.
 	call.finish()
+	if caller.Role == RoleClient {
+		c.server.forwardedCount.Add(1)
+	}
 
 	h, payload := call.header, *inner.request.(*rawMessage)
 	h.methodID, h.payloadSize = inner.methodID, len(payload)

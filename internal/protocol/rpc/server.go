@@ -37,6 +37,8 @@ type Server struct {
 	authorizer   Authorizer
 	clusterID    atomic.Uint64
 	conns        sync.Map // of *serverConn keys
+	// forwardedCount counts the requests of clients that proxies have delivered.
+	forwardedCount atomic.Uint64
 	// deliveredCalls has a *serverCall key for each unfinished request that a proxy has forwarded to this server.
 	deliveredCalls sync.Map
 	// onOtherCluster is the argument of ObserveOtherClusters, or nil.

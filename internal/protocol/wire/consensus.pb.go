@@ -346,9 +346,14 @@ type RaftMessage struct {
 	FollowsClusterGroup bool `protobuf:"varint,31,opt,name=follows_cluster_group,json=followsClusterGroup,proto3" json:"follows_cluster_group,omitempty"`
 	// In a heartbeat or pre-vote response: the ticks that the replica's last write took, or that a pending one has waited, if more.
 	// In a transfer of leadership: the highest such value among the voters.
-	WriteTicks    uint64 `protobuf:"varint,32,opt,name=write_ticks,json=writeTicks,proto3" json:"write_ticks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteTicks uint64 `protobuf:"varint,32,opt,name=write_ticks,json=writeTicks,proto3" json:"write_ticks,omitempty"`
+	// In a heartbeat response: the recent lateness of the server's ticks, whether it declines further load, and for how many
+	// ticks under this leader none of its replicas has lagged.
+	TickDelayMicroseconds uint32 `protobuf:"varint,33,opt,name=tick_delay_microseconds,json=tickDelayMicroseconds,proto3" json:"tick_delay_microseconds,omitempty"`
+	DeclinesLoad          bool   `protobuf:"varint,34,opt,name=declines_load,json=declinesLoad,proto3" json:"declines_load,omitempty"`
+	HealthyTicks          uint64 `protobuf:"varint,35,opt,name=healthy_ticks,json=healthyTicks,proto3" json:"healthy_ticks,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -489,6 +494,27 @@ func (x *RaftMessage) GetFollowsClusterGroup() bool {
 func (x *RaftMessage) GetWriteTicks() uint64 {
 	if x != nil {
 		return x.WriteTicks
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTickDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.TickDelayMicroseconds
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDeclinesLoad() bool {
+	if x != nil {
+		return x.DeclinesLoad
+	}
+	return false
+}
+
+func (x *RaftMessage) GetHealthyTicks() uint64 {
+	if x != nil {
+		return x.HealthyTicks
 	}
 	return 0
 }
@@ -2374,7 +2400,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xdd\x03\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xdf\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2394,7 +2420,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\alagging\x18\x1e \x01(\bR\alagging\x122\n" +
 	"\x15follows_cluster_group\x18\x1f \x01(\bR\x13followsClusterGroup\x12\x1f\n" +
 	"\vwrite_ticks\x18  \x01(\x04R\n" +
-	"writeTicks\"I\n" +
+	"writeTicks\x126\n" +
+	"\x17tick_delay_microseconds\x18! \x01(\rR\x15tickDelayMicroseconds\x12#\n" +
+	"\rdeclines_load\x18\" \x01(\bR\fdeclinesLoad\x12#\n" +
+	"\rhealthy_ticks\x18# \x01(\x04R\fhealthyTicks\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

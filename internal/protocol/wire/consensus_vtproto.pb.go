@@ -339,6 +339,32 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HealthyTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthyTicks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.DeclinesLoad {
+		i--
+		if m.DeclinesLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.TickDelayMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickDelayMicroseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.WriteTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteTicks))
 		i--
@@ -2358,6 +2384,15 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.WriteTicks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteTicks))
 	}
+	if m.TickDelayMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickDelayMicroseconds))
+	}
+	if m.DeclinesLoad {
+		n += 3
+	}
+	if m.HealthyTicks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HealthyTicks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4110,6 +4145,64 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteTicks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickDelayMicroseconds", wireType)
+			}
+			m.TickDelayMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickDelayMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclinesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclinesLoad = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthyTicks", wireType)
+			}
+			m.HealthyTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HealthyTicks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,10 +46,8 @@ type configurator struct {
 	raftMembers map[uint64]bool
 	raftView    *membershipView
 	voterCount  int
-	// nextHandoverTick spaces a leaving leader's attempts, during which the group accepts no command.
-	nextHandoverTick uint64
-	// triedSuccessors are the targets of those attempts. One that reaches only the leader loses every election.
-	triedSuccessors []string
+	// isLeaving is set while the next step of a move is the removal of this leader.
+	isLeaving bool
 }
 
 // getSettledVersion returns the version of the assignment that the configuration completes, or 0.
@@ -121,7 +119,6 @@ func (c *configurator) observeEntries(entries []*raftpb.Entry) {
 	}) {
 		c.findLastConfiguration()
 		c.reconfigureRaft()
-		c.triedSuccessors = nil
 	}
 }
 
@@ -184,7 +181,7 @@ func (c *configurator) changeRaftMember(change raftpb.ConfChangeType, id uint64)
 // been drained.
 func (c *configurator) tick() {
 	g := c.group
-	if c.raftView != g.node.getView() {
+	if c.isLeaving = false; c.raftView != g.node.getView() {
 		c.reconfigureRaft()
 	}
 	assignment, last := getAssignment(c.raftView.Topology, g.index), c.lastConfiguration
@@ -224,17 +221,7 @@ func (c *configurator) selectNextVoters(voters, servers []string) []string {
 			return remaining
 		}
 	}
-	canLead := func(name string) bool { return c.isUpToDate(name) && g.transfer.canLead(g.node.getMemberID(name)) }
-	if !slices.ContainsFunc(servers, canLead) || !slices.Contains(leaving, self) || g.tickCount < c.nextHandoverTick {
-		return nil
-	}
-	if !slices.ContainsFunc(topology.Exclude(servers, c.triedSuccessors...), canLead) {
-		c.triedSuccessors = nil
-	}
-	untried := topology.Exclude(servers, c.triedSuccessors...)
-	successor := untried[slices.IndexFunc(untried, canLead)]
-	c.nextHandoverTick, c.triedSuccessors = g.tickCount+rebalanceTicks, append(c.triedSuccessors, successor)
-	g.raft.TransferLeader(g.node.getMemberID(successor))
+	c.isLeaving = slices.Contains(leaving, self)
 	return nil
 }
 

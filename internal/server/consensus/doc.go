@@ -35,14 +35,11 @@
 //
 // # Leadership
 //
-// A server whose replica of the cluster group lags, or has no contact with its leader (health.go), hands over the
-// shards that it leads. A quorum whose leader answers late replaces it (slow_leader.go). A leader of the cluster
-// group that reaches no majority of a shard's servers hands over to a voter that reaches strictly more shards
-// (reachability.go). A round trip of over 1 s counts as unreachable too. A server hands over for that reason once
-// in 5 minutes, and does not take the group back meanwhile. It repeats a failed transfer after at least 5 s. A
-// candidate waits up to 5 s for the votes of servers that have reported slow writes (slow_vote.go). No server takes
-// a group over from a leader whose round trip is 600 ms or more. The timeouts of rejoins and of queries between
-// shards grow with the round trip to the farthest metadata server.
+// One function decides when a leader hands its group over (handover.go): for a stalled disk, a stale replica of
+// group 0, a starved process, a partition from the clients, a move, or a server of a better rank. A quorum whose
+// leader answers late replaces it (slow_leader.go). A candidate waits up to 5 s for the votes of servers that have
+// reported slow writes (slow_vote.go). The timeouts of rejoins and of queries between shards grow with the round
+// trip to the farthest metadata server.
 //
 // # Recoveries
 //

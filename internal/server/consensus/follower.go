@@ -29,10 +29,10 @@ type follower struct {
 	// contact describes the last message from the peer, and probe the last entries that were sent to it.
 	contact contact
 	probe   appendProbe
-	// isLagging and followsClusterGroup are from the last heartbeat response.
-	isLagging, followsClusterGroup bool
-	// writeTicks is from the last message with hasWriteTicks.
-	writeTicks uint64
+	// replicaHealth is from the last heartbeat response, and its writeTicks from the last message with hasWriteTicks.
+	replicaHealth
+	// attemptTick is when this replica last handed the group to the peer, or 0.
+	attemptTick uint64
 	// deferredAppend and deferredHeartbeat wait for runDeferredSends.
 	deferredAppend, deferredHeartbeat *wire.RaftMessage
 }

@@ -234,9 +234,8 @@ func (g *Group) tick() {
 		g.replicator.demoteSilentFollowers()
 	}
 	g.elector.tick()
-	g.transfer.tickTakeover()
 	g.slowLeader.tick()
-	g.transfer.tickHandover()
+	g.transfer.tick()
 	g.health.sampleLag()
 	g.retention.compactLog()
 }

@@ -1,47 +1,157 @@
 package consensus
 
-import (
-	"math/rand/v2"
+// selectSuccessor alone decides when a leader gives its group away. It reads no clock and no shared state;
+// handover_health.go measures its input. Safety does not depend on who leads.
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
+import (
+	"cmp"
+	"slices"
+	"time"
 )
 
-// handoverTicks is how long a leader tolerates a stale replica of group 0 on its server, and the
-// interval between its attempts to transfer the leadership.
-const handoverTicks = 20
+const (
+	// rebalanceTicks is how long a group's preferred leader must be healthy before it gets the group. Another server
+	// gets it from one of a worse rank after rankDelayTicks per rank.
+	rebalanceTicks = 60
+	rankDelayTicks = 20
+	// firstGroupDelayTicks is added to both for group 0, whose leader counts no silence of a session below 5 s. A server that
+	// keeps failing and returning would otherwise keep every term shorter than that. It is not added after an outage
+	// of that length, because the later handover would only prolong the sessions that fall silent before it.
+	firstGroupDelayTicks = 100
+	// stalledWriteTicks is the age of a pending write at which a disk is stalled.
+	stalledWriteTicks = 20
+	// minWriteSpeedup is how much faster the successor of a stalled disk must write. On equal disks the ratio reaches 2,
+	// because a write can wait for the sync before its own.
+	minWriteSpeedup = 3
+	// fastWriteTicks bounds the writes of a successor for rank. The group accepts no command until that has synced its vote.
+	fastWriteTicks = 4
+	// staleFirstGroupTicks is how long a leader tolerates a stale replica of group 0 on its server.
+	staleFirstGroupTicks = 20
+	// A process is starved if its ticks are minStarvedDelay late, and minStarvedRatio times as late as another's.
+	minStarvedDelay = 15 * time.Millisecond
+	minStarvedRatio = 4
+	// urgentRetryTicks and rebalanceTicks space the attempts, during each of which the group accepts no command.
+	urgentRetryTicks = 20
+)
 
-// tickHandover moves leaderships off a server whose replica of group 0 is stale, as while it awaits a
-// snapshot or cannot reach its leader. The leader of any other group reads that replica, and serves no request without it.
-func (t *leadershipTransfer) tickHandover() {
-	g := t.group
-	if g.index == 0 {
-		g.node.isFirstGroupStale.Store(!g.health.hasLeaderContact() || !g.isLeader() && g.appliedIndex < g.health.commitSamples[0])
-		return
-	}
-	if !g.isLeader() || !g.node.isFirstGroupStale.Load() {
-		t.staleTickCount = 0
-		return
-	}
-	if t.staleTickCount++; t.staleTickCount%handoverTicks != 0 {
-		return
-	}
-	// If group 0 has no leader at all, every replica of it is equally unreadable and a transfer gains nothing.
-	hasFirstGroupLeader := g.node.Group(0).health.hadLeaderContact.Load()
-	var candidateIDs []uint64
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match >= g.health.commitSamples[0] && t.canLead(id) &&
-			(hasFirstGroupLeader || g.replicator.findFollower(id).followsClusterGroup) {
-			candidateIDs = append(candidateIDs, id)
-		}
-	})
-	if len(candidateIDs) > 0 {
-		// A fixed choice could alternate between two stale servers.
-		g.raft.TransferLeader(candidateIDs[rand.IntN(len(candidateIDs))])
-	}
+// replicaHealth is what a replica measures of itself and of its server.
+type replicaHealth struct {
+	// writeTicks is the duration of the last write, or the age of a pending one if that is more.
+	writeTicks uint64
+	// isLagging is set while the replica is not caught up, or its disk is stalled.
+	isLagging bool
+	// followsClusterGroup is set while the server's replica of group 0 is current.
+	followsClusterGroup bool
+	// tickDelay is the recent mean lateness of the server's ticks.
+	tickDelay time.Duration
+	// declinesLoad is set while the server is cut off from its clients, and for a time after it has shed load.
+	declinesLoad bool
+	// healthyTicks counts the consecutive ticks under this leader in which no replica of the server has lagged.
+	healthyTicks uint64
 }
 
-// canLead reports whether a peer responds and has applied its log. A leader serves no request until it has.
-func (t *leadershipTransfer) canLead(id uint64) bool {
-	return t.group.replicator.isResponding(id) && !t.group.replicator.findFollower(id).isLagging
+// leaderHealth describes a leader.
+type leaderHealth struct {
+	rank       int
+	matchIndex uint64
+	// writeAge is that of the oldest pending write.
+	writeAge  uint64
+	tickDelay time.Duration
+	// staleTicks counts the consecutive ticks without a current replica of group 0. hasFirstGroupLeader says that group has one.
+	staleTicks          uint64
+	hasFirstGroupLeader bool
+	// isLeaving is set once this server's removal is the next step of a move.
+	isLeaving bool
+	// isCutOff is set while most requests reach the server through a proxy.
+	isCutOff bool
+	// isAwaitingLearner is set if every quorum needs this leader's disk until a responding learner votes.
+	isAwaitingLearner bool
+	// refusesRebalancing rules out a handover for rank alone, and rebalanceDelayTicks postpones it.
+	refusesRebalancing  bool
+	rebalanceDelayTicks uint64
+	ticksSinceAttempt   uint64
+}
+
+// candidateHealth describes a responding voter.
+type candidateHealth struct {
+	replicaHealth
+	id         uint64
+	rank       int
+	isAssigned bool
+	matchIndex uint64
+	// isUpToDate is set if it has synced the last configuration and what was committed recently.
+	isUpToDate bool
+	// isDistant is set if its votes would arrive after the election timeout.
+	isDistant bool
+	// attemptTick is when it was last chosen, or 0 if that is long ago.
+	attemptTick uint64
+}
+
+// handoverReason is a reason for a handover, with the candidates that it applies to.
+type handoverReason struct {
+	name       string
+	retryTicks uint64
+	// shedsLoad says that leading may be the cause, so the server must not take the group back soon.
+	shedsLoad bool
+	isBetter  func(leader leaderHealth, candidate candidateHealth) bool
+}
+
+// handoverReasons has the most urgent first.
+var handoverReasons = []handoverReason{
+	// Its attempts follow each other at once, so that no new entry keeps a successor with a slow disk from catching up.
+	{name: "stalled disk", isBetter: func(l leaderHealth, c candidateHealth) bool {
+		// A successor would speed up no commit, and delay the learner's barrier. A disk that is slower still commits none in time.
+		isNeeded := l.isAwaitingLearner && l.writeAge < 2*stalledWriteTicks
+		return l.writeAge >= stalledWriteTicks && !isNeeded && c.matchIndex > l.matchIndex && c.writeTicks <= l.writeAge/minWriteSpeedup
+	}},
+	{name: "stale replica of group 0", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		// A shard's leader serves nothing without that replica. If group 0 has no leader, all replicas are equally stale.
+		return l.staleTicks >= staleFirstGroupTicks && c.canLead() && (l.hasFirstGroupLeader || c.followsClusterGroup)
+	}},
+	{name: "starved process", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		return isStarved(l.tickDelay, c.tickDelay) && c.canTakeLoad(l)
+	}},
+	{name: "cut off from clients", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		return l.isCutOff && c.canTakeLoad(l)
+	}},
+	{name: "move", retryTicks: rebalanceTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		return l.isLeaving && c.isAssigned && c.canLead()
+	}},
+	{name: "rank", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		requiredTicks := uint64(cmp.Or(c.rank*rankDelayTicks, rebalanceTicks)) + l.rebalanceDelayTicks
+		return c.rank < l.rank && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
+			(c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
+	}},
+}
+
+func isStarved(tickDelay, otherTickDelay time.Duration) bool {
+	return tickDelay >= max(minStarvedDelay, minStarvedRatio*otherTickDelay)
+}
+
+// canLead excludes a replica with a backlog, because a leader serves no request until it has applied its log.
+func (c candidateHealth) canLead() bool { return c.isUpToDate && !c.isLagging }
+
+// canTakeLoad excludes a candidate that would be no better than a leader which still works.
+func (c candidateHealth) canTakeLoad(l leaderHealth) bool {
+	return c.canLead() && c.followsClusterGroup && !c.isDistant && !c.declinesLoad && !isStarved(c.tickDelay, l.tickDelay)
+}
+
+// selectSuccessor returns a nil reason if the leader stays. Failed attempts rotate over the candidates, because one that
+// reaches only the leader loses every election.
+func selectSuccessor(leader leaderHealth, candidates []candidateHealth) (id uint64, reason *handoverReason) {
+	for index := range handoverReasons {
+		reason := &handoverReasons[index]
+		var better []candidateHealth
+		for _, candidate := range candidates {
+			if leader.ticksSinceAttempt >= reason.retryTicks && reason.isBetter(leader, candidate) {
+				better = append(better, candidate)
+			}
+		}
+		if len(better) > 0 {
+			return slices.MinFunc(better, func(a, b candidateHealth) int {
+				return cmp.Or(cmp.Compare(a.attemptTick, b.attemptTick), cmp.Compare(a.rank, b.rank))
+			}).id, reason
+		}
+	}
+	return 0, nil
 }

@@ -112,6 +112,9 @@ func (g *Group) observeLeadership() {
 		g.logger.Info("lost leadership", "term", previous.term)
 	}
 	if current.isLeader {
+		for _, f := range g.replicator.followers {
+			f.healthyTicks = 0 // It is from an earlier term.
+		}
 		g.logger.Info("became leader", "term", g.term)
 	}
 }

@@ -34,7 +34,7 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		encoded := encodeMessage(g.index, m)
-		encoded.Lagging, encoded.FollowsClusterGroup = g.health.isLagging.Load(), !g.node.isFirstGroupStale.Load()
+		g.transfer.reportHealth(encoded)
 		g.send(encoded)
 	default:
 		g.send(encodeMessage(g.index, m))
@@ -65,12 +65,8 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	}
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
-		sender.isLagging, sender.followsClusterGroup = m.Lagging, m.FollowsClusterGroup
+		sender.replicaHealth = decodeHealth(m)
 	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
-	case raftpb.MsgTransferLeader:
-		if g.transfer.refusesTakeovers.Load() {
-			return
-		}
 	case raftpb.MsgAppResp:
 		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
 			return // The sender has another history, and Raft would panic.

@@ -38,6 +38,7 @@ type Node struct {
 	membership membership
 	identity   identityState
 	rejoin     rejoinState
+	health     serverHealth
 	continuity continuity
 	space      spaceState
 	archive    archiveState
@@ -200,6 +201,7 @@ func (n *Node) runTicks() {
 	for {
 		select {
 		case <-ticker.C:
+			n.measureHealth()
 			for _, g := range n.getGroups() {
 				if g.replica.isHeld.Load() && g.lock() {
 					g.tick()

@@ -80,7 +80,7 @@ func (t *leadershipTransfer) isReachabilityCheckDue() bool {
 		return false
 	}
 	defer t.group.mutex.Unlock()
-	return t.healthyTickCount > 0 || hasSilentGroup || hasStaleShard
+	return t.group.index == 0 && !t.group.isLeader() && t.group.leadership.Load().leader != nil && t.group.getRank(t.group.node.self) < t.group.getRank(t.group.leadership.Load().leader) || hasSilentGroup || hasStaleShard
 }
 
 // checkFollowerMajorities reports whether this leader hears no majority of some group, and whether no majority of some
@@ -198,7 +198,7 @@ func (t *leadershipTransfer) isSuccessor(f *follower) bool {
 	g := t.group
 	progress := g.raft.Status().Progress[f.id]
 	return g.isLeader() && f.isVoter && progress.State == tracker.StateReplicate && progress.Match >= g.health.commitSamples[0] &&
-		t.canLead(f.id) && f.writeTicks < stalledWriteTicks
+		g.replicator.isResponding(f.id) && !f.isLagging && f.writeTicks < stalledWriteTicks
 }
 
 // transferForReachability returns false if successor has ceased to be one during the check. reached says what it reaches, for the log.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -95,21 +93,6 @@ func (t *leadershipTransfer) canKeepLeadership(successor *peer) bool {
 		return len(lostGroups) == 0
 	}
 	return !slices.Contains(lostGroups, int(g.index)) && g.checkLocked(func() bool { return g.replicator.findFollower(successor.id).followsClusterGroup })
-}
-
-// isAwaitingLearnerForQuorum reports whether every quorum needs this leader's disk until a responding learner votes. A transfer
-// away from that disk would then speed up no commit, and the successor may not reach the learner. A write gets two syncs of
-// the length that isSuccessor accepts. A slower disk commits no barrier in time, and only the term's end permits a survey.
-func (t *leadershipTransfer) isAwaitingLearnerForQuorum() bool {
-	g := t.group
-	otherVoterCount, hasLearner := 0, false
-	for _, f := range g.replicator.followers {
-		if f.isVoter && g.replicator.isResponding(f.id) {
-			otherVoterCount++
-		}
-		hasLearner = hasLearner || f.isVoter && f.learnerID != raft.None && g.replicator.isResponding(f.learnerID)
-	}
-	return hasLearner && otherVoterCount <= g.configurator.voterCount/2 && g.writer.getWriteAge() < 2*stalledWriteTicks
 }
 
 // clearJoinedLearner permits takeovers again once this server reaches unreachableLearner and that votes. An earlier one

@@ -1,0 +1,162 @@
+package consensus
+
+// Each replica measures its health, and reports it in heartbeat responses. The leader passes the reports to selectSuccessor.
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// attemptMemoryTicks is how long a chosen successor comes after the other candidates.
+const attemptMemoryTicks = 10 * rebalanceTicks
+
+// leadershipTransfer measures the input of selectSuccessor, and acts on its result.
+type leadershipTransfer struct {
+	group *Group
+	// healthyTickCount is replicaHealth.healthyTicks, and staleTickCount leaderHealth.staleTicks.
+	healthyTickCount, staleTickCount uint64
+	// leaderlessTickCount is the number of consecutive ticks without a known leader.
+	leaderlessTickCount uint64
+	// outageMemoryEndTick is when the last outage of firstGroupDelayTicks ceases to count.
+	outageMemoryEndTick uint64
+	// attemptTick is when this replica last started a transfer, or 0.
+	attemptTick uint64
+	// countedRequests is the part of Group.requestCount that serverHealth has.
+	countedRequests  uint64
+	refusesTakeovers atomic.Bool
+	// unreachableLearner is the server for whose vote this one has handed the group over, or nil. It prevents takeovers.
+	unreachableLearner atomic.Pointer[peer]
+	candidates         []candidateHealth
+}
+
+// SetRefusesTakeovers sets whether this leader keeps the group from servers of a better rank. No other handover is affected.
+func (g *Group) SetRefusesTakeovers(refuses bool) { g.transfer.refusesTakeovers.Store(refuses) }
+
+// getRank returns a member's index in the group's order of preferred leaders. Any other member comes last.
+func (g *Group) getRank(member *peer) int {
+	servers := getAssignment(g.node.GetTopology(), g.index).GetServers()
+	if rank := slices.Index(servers, member.name); rank >= 0 {
+		return rank
+	}
+	return len(servers)
+}
+
+func (t *leadershipTransfer) tick() {
+	g, server := t.group, &t.group.node.health
+	server.requestCount, t.countedRequests = server.requestCount+g.requestCount-t.countedRequests, g.requestCount
+	isLagging := g.writer.getWriteAge() >= stalledWriteTicks || !g.health.isCaughtUp()
+	g.health.isLagging.Store(isLagging)
+	if g.index == 0 {
+		g.node.isFirstGroupStale.Store(!g.health.hasLeaderContact() || !g.isLeader() && g.appliedIndex < g.health.commitSamples[0])
+	}
+	t.staleTickCount = countIf(t.staleTickCount, g.isLeader() && g.node.isFirstGroupStale.Load())
+	// A server that is still catching up competes with a leader for its disk.
+	t.healthyTickCount = countIf(t.healthyTickCount, !g.isLeader() && !isLagging && !server.hasLaggingGroup &&
+		t.unreachableLearner.Load() == nil && (g.index != 0 || !g.node.hasUnreachableGroup.Load()))
+	if t.leaderlessTickCount = countIf(t.leaderlessTickCount, g.softState.Lead == raft.None); t.leaderlessTickCount >= firstGroupDelayTicks {
+		t.outageMemoryEndTick = g.tickCount + 2*firstGroupDelayTicks
+	}
+	if g.isLeader() {
+		t.handOver()
+	} else if t.healthyTickCount%lagSampleTicks == 1 && g.getRank(g.node.self) < g.getRank(g.leadership.Load().leader) {
+		// An idle group shows neither a slow disk, nor that a replica which waits for a snapshot lags.
+		g.writer.writeRecord(nil)
+		g.node.goroutines.Go(g.node.requestCommitIndices)
+	}
+}
+
+// countIf returns the next value of a count of consecutive ticks.
+func countIf(count uint64, condition bool) uint64 {
+	if condition {
+		return count + 1
+	}
+	return 0
+}
+
+// requestCommitIndices lets each replica find out whether it lags. Heartbeats do not carry the leader's commit index.
+func (n *Node) requestCommitIndices() {
+	for _, g := range n.getGroups() {
+		if g.replica.isHeld.Load() && g.lock() {
+			g.reads.joinBatch()
+			g.unlock()
+		}
+	}
+}
+
+// reportHealth completes a heartbeat response. Group.send adds the write ticks.
+func (t *leadershipTransfer) reportHealth(m *wire.RaftMessage) {
+	n := t.group.node
+	m.Lagging, m.FollowsClusterGroup, m.HealthyTicks = t.group.health.isLagging.Load(), !n.isFirstGroupStale.Load(), t.healthyTickCount
+	m.TickDelayMicroseconds, m.DeclinesLoad = uint32(n.health.getTickDelay().Microseconds()), n.health.declinesLoad.Load()
+}
+
+func decodeHealth(m *wire.RaftMessage) replicaHealth {
+	return replicaHealth{
+		writeTicks: m.WriteTicks, isLagging: m.Lagging, followsClusterGroup: m.FollowsClusterGroup, healthyTicks: m.HealthyTicks,
+		tickDelay: time.Duration(m.TickDelayMicroseconds) * time.Microsecond, declinesLoad: m.DeclinesLoad,
+	}
+}
+
+func (t *leadershipTransfer) handOver() {
+	g := t.group
+	if g.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	id, reason := selectSuccessor(t.measureLeader(), t.candidates)
+	if reason == nil {
+		return
+	}
+	successor := g.replicator.findFollower(id)
+	t.attemptTick, successor.attemptTick = g.tickCount, g.tickCount
+	if reason.shedsLoad {
+		g.node.health.startCooldown(time.Now())
+	}
+	g.logger.Info("handing the group over", "successor", successor.name, "reason", reason.name)
+	g.raft.TransferLeader(id)
+}
+
+// measureLeader also fills t.candidates.
+func (t *leadershipTransfer) measureLeader() leaderHealth {
+	g, n := t.group, t.group.node
+	leader := leaderHealth{
+		rank: g.getRank(n.self), writeAge: g.writer.getWriteAge(), tickDelay: n.health.getTickDelay(),
+		staleTicks: t.staleTickCount, hasFirstGroupLeader: n.Group(0).health.hadLeaderContact.Load(), isLeaving: g.configurator.isLeaving,
+		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusesTakeovers.Load(), ticksSinceAttempt: math.MaxUint64,
+	}
+	if t.attemptTick != 0 {
+		leader.ticksSinceAttempt = g.tickCount - t.attemptTick
+	}
+	if g.index == 0 && g.tickCount >= t.outageMemoryEndTick {
+		leader.rebalanceDelayTicks = firstGroupDelayTicks
+	}
+	assignedCount, hasLearner := len(getAssignment(n.GetTopology(), g.index).GetServers()), false
+	t.candidates = t.candidates[:0]
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch f := g.replicator.findFollower(id); {
+		case id == n.self.id:
+			leader.matchIndex = progress.Match
+		case f == nil || !f.isVoter || !g.replicator.isResponding(id):
+		case id == f.learnerID:
+			hasLearner = true
+		default:
+			candidate := candidateHealth{
+				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match,
+				isUpToDate: progress.State == tracker.StateReplicate && progress.Match >= max(g.configurator.lastConfiguration.index, g.health.commitSamples[0]),
+				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval,
+			}
+			if candidate.isAssigned = candidate.rank < assignedCount; g.tickCount-f.attemptTick < attemptMemoryTicks {
+				candidate.attemptTick = f.attemptTick
+			}
+			t.candidates = append(t.candidates, candidate)
+		}
+	})
+	leader.isAwaitingLearner = hasLearner && len(t.candidates) <= g.configurator.voterCount/2
+	return leader
+}

@@ -1,0 +1,83 @@
+package consensus
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSelectSuccessor(t *testing.T) {
+	type leader = *leaderHealth
+	type candidate = *candidateHealth
+	const slow = 40 * time.Millisecond
+	for _, scenario := range []struct {
+		name string
+		// change gets a healthy leader of rank 0, and the candidates with the IDs and ranks 1 and 2.
+		change         func(l leader, first, second candidate)
+		expectedID     uint64
+		expectedReason string
+	}{
+		{"healthy", func(leader, candidate, candidate) {}, 0, ""},
+		{"starved", func(l leader, _, _ candidate) { l.tickDelay = slow }, 1, "starved process"},
+		{"all starved", func(l leader, a, b candidate) { l.tickDelay, a.tickDelay, b.tickDelay = slow, slow/3, slow/3 }, 0, ""},
+		{"starved beside a cooldown", func(l leader, a, _ candidate) { l.tickDelay, a.declinesLoad = slow, true }, 2, "starved process"},
+		{"starved beside a backlog and a distant server", func(l leader, a, b candidate) { l.tickDelay, a.isLagging, b.isDistant = slow, true, true }, 0, ""},
+		{"just after an attempt", func(l leader, _, _ candidate) { l.tickDelay, l.ticksSinceAttempt = slow, 1 }, 0, ""},
+		{"after a failed attempt", func(l leader, a, _ candidate) { l.tickDelay, a.attemptTick = slow, 1 }, 2, "starved process"},
+		{"cut off", func(l leader, a, _ candidate) { l.isCutOff, a.tickDelay = true, slow }, 2, "cut off from clients"},
+		{"stalled disk", func(l leader, a, b candidate) { l.writeAge, a.matchIndex, b.matchIndex, a.writeTicks = 30, 1, 1, 11 }, 2, "stalled disk"},
+		{"stalled disk that a barrier needs", func(l leader, a, _ candidate) { l.writeAge, l.isAwaitingLearner, a.matchIndex = 30, true, 1 }, 0, ""},
+		{"stale group 0", func(l leader, a, _ candidate) { l.staleTicks, a.followsClusterGroup = 20, false }, 2, "stale replica of group 0"},
+		{"move", func(l leader, a, _ candidate) { l.isLeaving, a.isAssigned = true, false }, 2, "move"},
+		{"rank", func(l leader, _, _ candidate) { l.rank = 3 }, 1, "rank"},
+		{"rank after a short recovery", func(l leader, a, _ candidate) { l.rank, a.healthyTicks = 2, 19 }, 0, ""},
+		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.tickDelay = 2, slow }, 0, ""},
+		{"rank refused", func(l leader, _, _ candidate) { l.rank, l.refusesRebalancing = 3, true }, 0, ""},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64}, make([]candidateHealth, 2)
+			for index := range candidates {
+				candidates[index] = candidateHealth{
+					replicaHealth: replicaHealth{followsClusterGroup: true, healthyTicks: 100},
+					id:            uint64(index + 1), rank: index + 1, isAssigned: true, isUpToDate: true,
+				}
+			}
+			scenario.change(&l, &candidates[0], &candidates[1])
+			id, reason := selectSuccessor(l, candidates)
+			require.Equal(t, scenario.expectedID, id)
+			if id != 0 {
+				require.Equal(t, scenario.expectedReason, reason.name)
+			}
+		})
+	}
+}
+
+func TestOnlyLastingDelayCountsAsStarvation(t *testing.T) {
+	h, now := &serverHealth{}, time.Now()
+	recordTicks := func(count int, interval time.Duration) (isEverStarved bool) {
+		for range count {
+			now = now.Add(interval)
+			h.recordTick(now, 0)
+			isEverStarved = isEverStarved || isStarved(h.getTickDelay(), 0)
+		}
+		return isEverStarved
+	}
+	require.False(t, recordTicks(10, tickInterval))
+	require.False(t, recordTicks(2, 500*time.Millisecond))
+	require.False(t, recordTicks(40, tickInterval))
+	require.True(t, recordTicks(3, 100*time.Millisecond))
+}
+
+func TestCooldownDoublesWhileCauseReturns(t *testing.T) {
+	h, now := &serverHealth{}, time.Now()
+	for _, expected := range []time.Duration{minCooldown, 2 * minCooldown, 4 * minCooldown} {
+		h.startCooldown(now)
+		h.startCooldown(now.Add(time.Second)) // For another group.
+		require.Equal(t, now.Add(expected), h.cooldownEndTime)
+		now = now.Add(expected + 5*time.Second)
+	}
+	h.startCooldown(now.Add(time.Hour))
+	require.Equal(t, minCooldown, h.cooldown)
+}

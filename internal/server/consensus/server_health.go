@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The tick delay moves by 1/tickDelayWeight toward each sample. maxTickDelaySample keeps one or two long pauses
+	// below minStarvedDelay.
+	tickDelayWeight    = 8
+	maxTickDelaySample = tickInterval
+
+	// A server is cut off if half of its requests in cutOffWindow were forwarded, and those are at least minForwardedCount.
+	// The proxies carry fewer at no cost.
+	cutOffWindow      = time.Second
+	minForwardedCount = 100
+
+	// A server that has shed load declines it for minCooldown. That doubles, up to maxCooldown, each time that the cause
+	// returns within maxCooldown, because a CPU quota or a partition from the clients shows only on a leader.
+	minCooldown = 30 * time.Second
+	maxCooldown = 16 * time.Minute
+)
+
+// serverHealth is what a server measures of its own process. The ticks own the fields that are not atomic.
+type serverHealth struct {
+	tickDelay    atomic.Int64
+	declinesLoad atomic.Bool
+
+	lastTickTime    time.Time
+	hasLaggingGroup bool
+	isCutOff        bool
+	// requestCount covers the window that began at windowStartTime, when the count of forwarded requests was forwardedCount.
+	requestCount, forwardedCount uint64
+	windowStartTime              time.Time
+	cooldown                     time.Duration
+	cooldownEndTime              time.Time
+}
+
+func (h *serverHealth) getTickDelay() time.Duration { return time.Duration(h.tickDelay.Load()) }
+
+// measureHealth precedes the groups' ticks.
+func (n *Node) measureHealth() {
+	n.health.hasLaggingGroup = slices.ContainsFunc(n.getGroups(), func(g *Group) bool { return g.health.isLagging.Load() })
+	n.health.recordTick(time.Now(), n.config.Server.GetForwardedCount())
+}
+
+// recordTick takes the number of clients' requests that proxies have delivered so far.
+func (h *serverHealth) recordTick(now time.Time, forwardedCount uint64) {
+	if !h.lastTickTime.IsZero() {
+		sample := min(max(now.Sub(h.lastTickTime)-tickInterval, 0), maxTickDelaySample)
+		h.tickDelay.Add(int64((sample - h.getTickDelay()) / tickDelayWeight))
+	}
+	h.lastTickTime = now
+	if now.Sub(h.windowStartTime) >= cutOffWindow {
+		h.isCutOff = forwardedCount-h.forwardedCount >= max(minForwardedCount, h.requestCount/2)
+		h.requestCount, h.forwardedCount, h.windowStartTime = 0, forwardedCount, now
+	}
+	h.declinesLoad.Store(h.isCutOff || now.Before(h.cooldownEndTime))
+}
+
+func (h *serverHealth) startCooldown(now time.Time) {
+	if now.Before(h.cooldownEndTime) {
+		return
+	}
+	if h.cooldown = min(2*h.cooldown, maxCooldown); now.Sub(h.cooldownEndTime) > maxCooldown {
+		h.cooldown = minCooldown
+	}
+	h.cooldownEndTime = now.Add(h.cooldown)
+}
