@@ -28,7 +28,7 @@ const (
 	// staleFirstGroupTicks is how long a leader tolerates a stale replica of group 0 on its server.
 	staleFirstGroupTicks = 20
 	// A process is starved if its ticks are minStarvedDelay late, and minStarvedRatio times as late as another's.
-	minStarvedDelay = 15 * time.Millisecond
+	minStarvedDelay = 12 * time.Millisecond
 	minStarvedRatio = 4
 	// urgentRetryTicks and rebalanceTicks space the attempts, during each of which the group accepts no command.
 	urgentRetryTicks = 20
