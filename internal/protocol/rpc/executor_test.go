@@ -3,6 +3,8 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // useExecutorPool replaces the fixture's pool by one on a new executor.
@@ -107,5 +110,38 @@ func TestCallKnowsItsDeadlineAndTheEndOfItsConnection(t *testing.T) {
 		f.pool.Close()
 		synctest.Wait()
 		require.True(t, call.IsAbandoned())
+	})
+}
+
+func TestBusyConnectionYieldsItsExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 4000
+		network, e := simnet.New(1), executor.New()
+		defer e.Close()
+		server := rpc.NewServer(nil, e)
+		defer server.Close()
+		var callers []string
+		testMethod.HandleCall(server, func(call rpc.Call[message], _ *message) {
+			callers = append(callers, call.GetCaller().Name)
+			call.Reply(nil, nil)
+		})
+		listener, err := network.NewHost("server", serverPeer).Listen("server:1")
+		require.NoError(t, err)
+		go server.Serve(listener) //nolint:errcheck // Close ends it.
+		busy := newPool(t, network.NewHost("busy", rpc.Peer{Role: rpc.RoleClient, Name: "busy"}))
+		other := newPool(t, network.NewHost("other", rpc.Peer{Role: rpc.RoleClient, Name: "other"}))
+		require.NoError(t, errors.Join(testMethod.Send(busy, "server:1", newMessage(1)), testMethod.Send(other, "server:1", newMessage(1))))
+		synctest.Wait()
+
+		e.Post(func() { callers = nil; time.Sleep(time.Millisecond) })
+		for range requestCount {
+			require.NoError(t, testMethod.Send(busy, "server:1", newMessage(1)))
+		}
+		synctest.Wait()
+		require.NoError(t, testMethod.Send(other, "server:1", newMessage(1)))
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		require.Len(t, callers, requestCount+1)
+		require.Less(t, slices.Index(callers, "other"), requestCount/4)
 	})
 }
