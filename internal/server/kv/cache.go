@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"hash/maphash"
 	"sync"
 )
 
@@ -20,7 +19,6 @@ const (
 // Eviction approximates LRU with two generations: a hit in the old one copies the record to the
 // young one, and a full young one replaces the old.
 type cache struct {
-	seed           maphash.Seed
 	generationSize int
 	partitions     [cachePartitionCount]cachePartition
 }
@@ -44,18 +42,18 @@ type location struct {
 }
 
 func newCache(capacityBytes int) *cache {
-	return &cache{seed: maphash.MakeSeed(), generationSize: capacityBytes / cachePartitionCount / 2}
+	return &cache{generationSize: capacityBytes / cachePartitionCount / 2}
 }
 
-func (c *cache) lockPartition(owner uint64, key []byte) (partition *cachePartition, hash uint64) {
-	hash = maphash.Bytes(c.seed, key) + owner
+func (c *cache) lockPartition(owner, keyHash uint64) (partition *cachePartition, hash uint64) {
+	hash = keyHash + owner
 	partition = &c.partitions[hash%cachePartitionCount]
 	partition.mutex.Lock()
 	return partition, hash
 }
 
-func (c *cache) get(owner uint64, key []byte) (value []byte, ok bool) {
-	partition, hash := c.lockPartition(owner, key)
+func (c *cache) get(owner, keyHash uint64, key []byte) (value []byte, ok bool) {
+	partition, hash := c.lockPartition(owner, keyHash)
 	defer partition.mutex.Unlock()
 	if found, ok := partition.young.index[hash]; ok {
 		return partition.young.read(found, owner, key)
@@ -70,7 +68,7 @@ func (c *cache) get(owner uint64, key []byte) (value []byte, ok bool) {
 
 // put copies key and value. A nil value records that key is absent.
 func (c *cache) put(owner uint64, key, value []byte) {
-	partition, hash := c.lockPartition(owner, key)
+	partition, hash := c.lockPartition(owner, hashKey(key))
 	defer partition.mutex.Unlock()
 	c.insert(partition, hash, owner, key, value)
 }

@@ -15,7 +15,7 @@
 //
 // Concurrency. An Update excludes the Views of its Store. Write-backs run beside both, and take the
 // Store's lock only to exchange two pointers. A View or Update holds the lock while it reads the disk, so
-// callers Prefetch the keys that may not be cached.
+// callers Prefetch the keys that may not be cached. An executor uses TryView and TryUpdate, which never wait.
 //
 // Errors. The first I/O error fails the whole DB: nothing more is written, and every later call
 // returns that error.
@@ -46,7 +46,7 @@ type Options struct {
 	// block cache and memtables 1/4 each, and the write buffers 1/8. 1 MiB suits a simulation.
 	MemoryBytes int64
 	// WriteBackInterval is the time over which writes to a key are coalesced, unless the write
-	// buffers fill up first. The default is 2 s.
+	// buffers fill up first. The default is 10 s.
 	WriteBackInterval time.Duration
 	// Logger receives Pebble's messages. The default discards them.
 	Logger *slog.Logger
@@ -108,7 +108,7 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 		return nil, errors.Join(err, db.pebble.Close())
 	}
 	db.isOpen.Store(true)
-	db.background.Go(func() { db.runWriteBacks(cmp.Or(options.WriteBackInterval, 2*time.Second)) })
+	db.background.Go(func() { db.runWriteBacks(cmp.Or(options.WriteBackInterval, 10*time.Second)) })
 	for range prefetchWorkerCount {
 		db.background.Go(db.runPrefetchWorker)
 	}

@@ -266,7 +266,7 @@ func TestCacheStaysWithinCapacity(t *testing.T) {
 	c.put(1, hotKey, nil)
 	for key := range uint64(50_000) {
 		c.put(1, encodeInteger(key), make([]byte, key%300))
-		value, ok := c.get(1, hotKey)
+		value, ok := c.get(1, hashKey(hotKey), hotKey)
 		require.True(t, ok)
 		require.Nil(t, value)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
-var smallOptions = Options{MemoryBytes: 256 << 10}
+var smallOptions = Options{MemoryBytes: 256 << 10, WriteBackInterval: 2 * time.Second}
 
 type state map[string][]byte
 
@@ -65,6 +65,7 @@ func (m *modelTest) runStep() {
 	store, model := m.db.Store(uint32(group)), m.models[group]
 	switch choice := m.random.IntN(100); {
 	case choice < 55:
+		m.tryUpdateStore(store, model)
 		m.updateStore(store, model)
 	case choice < 80:
 		require.NoError(m, store.View(func(r Reader) error {
@@ -115,6 +116,29 @@ func (m *modelTest) updateStore(store *Store, model *storeModel) {
 		}
 		m.checkReads(w, next)
 	}))
+}
+
+// tryUpdateStore changes the model only if TryUpdate succeeds. Its last Get often misses.
+func (m *modelTest) tryUpdateStore(store *Store, model *storeModel) {
+	next, index := maps.Clone(model.states[model.applied]), model.applied+1
+	err := store.TryUpdate(index, index/2, func(w Writer) {
+		for range m.random.IntN(40) {
+			if key := m.generateKey(); m.random.IntN(3) == 0 {
+				w.Delete(key)
+				delete(next, string(key))
+			} else {
+				next[string(key)] = m.generateValue()
+				w.Set(key, next[string(key)])
+			}
+		}
+		key := m.generateKey()
+		require.Equal(m, next[string(key)], w.Get(key), "key %x", key)
+	})
+	if err == nil {
+		model.states[index], model.applied = next, index
+	} else {
+		require.ErrorIs(m, err, ErrWouldBlock)
+	}
 }
 
 func (m *modelTest) checkReads(r Reader, expected state) {

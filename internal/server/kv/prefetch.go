@@ -84,7 +84,7 @@ func (r *prefetchReader) Get(key []byte) []byte {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	// A write-back that has finished since, or that is copying key, may have cached a newer value.
-	if _, isFrozen := s.frozen.get(key); !isFrozen && s.writeBackCount == writeBackCount {
+	if _, isFrozen := s.frozen.get(hashKey(key), key); !isFrozen && s.writeBackCount == writeBackCount {
 		s.db.cache.put(cacheOwner, key, value)
 	}
 	return value

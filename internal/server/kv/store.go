@@ -47,6 +47,9 @@ type Store struct {
 	// writeBackCount is the number of write-backs that have finished.
 	writeBackCount uint64
 
+	// attempt is the state of the running TryUpdate.
+	attempt memoryWriter
+
 	// closeMutex keeps Pebble open for a Prefetch. It is taken before mutex.
 	closeMutex sync.RWMutex
 	missCount  atomic.Uint64
@@ -91,19 +94,24 @@ func (s *Store) View(read func(Reader) error) (err error) {
 
 // Update atomically applies the writes of write and records the applied position. It blocks while
 // the write buffers are full.
-func (s *Store) Update(appliedIndex, appliedTerm uint64, write func(Writer)) (err error) {
+func (s *Store) Update(appliedIndex, appliedTerm uint64, write func(Writer)) error {
 	if err := s.db.waitForBufferSpace(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.runUpdate(position{appliedIndex, appliedTerm}, writer{reader{s}}, write)
+}
+
+// runUpdate requires mutex.
+func (s *Store) runUpdate(applied position, tx Writer, write func(Writer)) (err error) {
 	if err := s.db.Err(); err != nil {
 		return err
 	}
 	defer s.recoverReadFailure(&err, true)
 	previousSize := s.active.size
-	write(writer{reader{s}})
-	s.applied = position{appliedIndex, appliedTerm}
+	write(tx)
+	s.applied = applied
 	s.db.addDirtyBytes(s.active.size - previousSize)
 	return nil
 }
@@ -114,6 +122,8 @@ type readFailure struct{ err error }
 func (s *Store) recoverReadFailure(err *error, isUpdate bool) {
 	switch value := recover().(type) {
 	case nil:
+	case wouldBlock:
+		*err = ErrWouldBlock
 	case readFailure:
 		*err = s.failRead(value.err)
 	default:
@@ -144,13 +154,14 @@ func (s *Store) readPebble(section byte, key []byte) ([]byte, error) {
 
 // getFromMemory requires mutex.
 func (s *Store) getFromMemory(key []byte) (value []byte, ok bool) {
-	if value, ok = s.active.get(key); ok {
+	hash := hashKey(key)
+	if value, ok = s.active.get(hash, key); ok {
 		return value, true
 	}
-	if value, ok = s.frozen.get(key); ok {
+	if value, ok = s.frozen.get(hash, key); ok {
 		return value, true
 	}
-	return s.db.cache.get(s.cacheOwner, key)
+	return s.db.cache.get(s.cacheOwner, hash, key)
 }
 
 func (s *Store) getFromPebble(key []byte) []byte {
@@ -222,12 +233,14 @@ func (r reader) newIterator(lower, upper []byte) *pebble.Iterator {
 
 type writer struct{ reader }
 
-func (w writer) Set(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	// Clipping the capacity makes an append to the result of Get copy it.
-	w.store.active.put(key, slices.Clip(value))
-}
+func (w writer) Set(key, value []byte) { w.store.active.put(key, normalizeValue(value)) }
 
 func (w writer) Delete(key []byte) { w.store.active.put(key, nil) }
+
+// normalizeValue returns what Get returns after a Set of value.
+func normalizeValue(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return slices.Clip(value) // An append to the result of Get must copy it.
+}

@@ -99,7 +99,7 @@ func (s *Store) writeBack() error {
 	s.written = applied
 
 	// This buffer is the next active one. Sizing it here saves rehashing within Update.
-	empty := newBuffer(len(frozen.records))
+	empty := newBuffer(frozen.recordCount)
 	s.mutex.Lock()
 	s.frozen = empty
 	s.writeBackCount++

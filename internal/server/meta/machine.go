@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"sync"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -66,17 +68,36 @@ type shardMachine struct{ content.Shard }
 func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
 	batch := m.NewBatch(tx, entry.Time)
 	batch.RecoveryNumber = entry.GetRecoveryNumber()
+	decoder := commitDecoders.Get().(*commitDecoder)
+	defer commitDecoders.Put(decoder)
 	for i, command := range commands {
 		switch {
 		case len(command) == 0:
 			results[i] = errcode.New(errcode.InvalidArgument, "shard command is empty")
 		case commandKind(command[0]) >= firstNamespaceKind:
 			results[i] = namespace.Apply(tx, entry, command)
+		case commandKind(command[0]) == kindCommit:
+			results[i] = applyDecoded(decoder.resetRequest(), command[1:], batch.Commit)
 		default:
 			results[i] = applyCommand(tx, entry, batch, commandKind(command[0]), command[1:])
 		}
 	}
 	batch.Flush()
+}
+
+// commitDecoder is the memory of one decoded commit at a time. No result refers to it.
+type commitDecoder struct {
+	request   wire.CommitRequest
+	operation wire.OperationID
+}
+
+var commitDecoders = sync.Pool{New: func() any { return new(commitDecoder) }}
+
+// resetRequest returns an empty request. An empty operation ID is as invalid as none.
+func (d *commitDecoder) resetRequest() *wire.CommitRequest {
+	d.operation = wire.OperationID{}
+	d.request = wire.CommitRequest{Operation: &d.operation, Extents: d.request.Extents[:0], ReadSet: d.request.ReadSet[:0]}
+	return &d.request
 }
 
 // Prefetch implements consensus.Prefetcher.
@@ -94,8 +115,6 @@ func (m shardMachine) Prefetch(reader kv.Reader, command []byte) {
 
 func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kind commandKind, payload []byte) any {
 	switch kind {
-	case kindCommit:
-		return applyRequest(payload, batch.Commit)
 	case kindLimitedCommit:
 		return applyRequest(payload, batch.CommitWithinLimit)
 	case kindFenceQuotaShare:
@@ -170,7 +189,11 @@ type messagePointer[Message any] interface {
 
 // applyRequest decodes payload and returns the error or the response of apply.
 func applyRequest[Request any, Pointer messagePointer[Request], Response any](payload []byte, apply func(Pointer) (Response, error)) any {
-	request := Pointer(new(Request))
+	return applyDecoded(Pointer(new(Request)), payload, apply)
+}
+
+// applyDecoded is applyRequest with an empty message to decode into.
+func applyDecoded[Request rpc.Message, Response any](request Request, payload []byte, apply func(Request) (Response, error)) any {
 	if err := request.UnmarshalVTUnsafe(payload); err != nil {
 		return errcode.New(errcode.InvalidArgument, "decode %T: %v", request, err)
 	}

@@ -20,6 +20,8 @@ type Batch struct {
 	referencedDelta int64
 	// limited is set during CommitWithinLimit.
 	limited *wire.LimitedCommitCommand
+	// commitEditor spares each Commit an allocation.
+	commitEditor editor
 }
 
 // NewBatch starts a batch whose commits have the given time. The caller must Flush it.

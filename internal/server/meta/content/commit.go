@@ -30,7 +30,8 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result}, nil
 	}
 
-	e := b.editFile(key)
+	b.commitEditor = b.editFile(key)
+	e := &b.commitEditor
 	if err := e.openForCommit(request); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func (e *editor) save() {
 		e.batch.addSnapshotBlocks(e.key.Volume, e.snapshotBlockDelta)
 		e.snapshotBlockDelta = 0
 	}
-	key, record := makeFileKey(prefixFile, e.key), e.record
+	key, record := e.recordKey, e.record
 	if record.Deleted && len(record.RangeTombstones) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
 		e.batch.tx.Delete(key)
 		return

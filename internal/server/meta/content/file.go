@@ -48,16 +48,23 @@ type file struct {
 	record *wire.FileRecord
 	// lastStripe is the stripe record that was last read or written. It spares its other pages two reads each.
 	lastStripe stripeRecord
+	// recordKey is the key of record, and lastPageKey the last result of makePageKey.
+	recordKey, lastPageKey []byte
 }
 
-func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
+func decodeRecord(stored []byte) *wire.FileRecord {
 	record := new(wire.FileRecord)
-	wire.MustUnmarshal(record, reader.Get(makeFileKey(prefixFile, key)))
+	wire.MustUnmarshal(record, stored)
 	return record
 }
 
+func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
+	return decodeRecord(reader.Get(makeFileKey(prefixFile, key)))
+}
+
 func (s Shard) loadFile(reader kv.Reader, key FileKey) file {
-	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: loadRecord(reader, key)}
+	recordKey := makeFileKey(prefixFile, key)
+	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: decodeRecord(reader.Get(recordKey)), recordKey: recordKey}
 }
 
 // GetState returns the current state of a file, or nil if it does not exist or is incomplete.
@@ -77,9 +84,12 @@ func (f *file) getGroup(block uint64) uint32 {
 	return format.GetPlacementGroup(f.key.File, block, f.groupCount)
 }
 
-// makePageKey returns the key of the page that holds block.
+// makePageKey returns the key of the page that holds block. The caller must not modify it.
 func (f *file) makePageKey(block uint64) []byte {
-	return makePageKey(f.getGroup(block), f.key, getPageStart(block))
+	if first := getPageStart(block); f.lastPageKey == nil || decodeInteger(f.lastPageKey[pageKeySize-8:]) != first {
+		f.lastPageKey = makePageKey(f.getGroup(block), f.key, first)
+	}
+	return f.lastPageKey
 }
 
 // visitStored visits the stored extents within the blocks [first, end), truncated ones too. Extents in
