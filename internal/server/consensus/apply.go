@@ -1,58 +1,141 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/mutation"
 )
 
-// applier applies a group's committed entries and installs its snapshots.
+// maxInlineApplyBytes is the backlog, of about 50 commits, up to which the executor applies entries itself. A larger one
+// repays the wakeup of the group's goroutine. So a busy executor, whose batches grow, passes the work to other processors.
+const maxInlineApplyBytes = 8 << 10
+
+// InlineApplier is an optional interface of a StateMachine. Apply may then be abandoned at any call of its kv.Writer, and repeated.
+type InlineApplier interface {
+	// CanApplyInline reports whether Apply takes time for command only in its calls of the kv.Writer.
+	CanApplyInline(command []byte) bool
+}
+
+// applier applies a group's committed entries and installs its snapshots. The executor applies what it can from memory
+// at once, and the group's goroutine does everything else.
 type applier struct {
 	group        *Group
 	stateMachine StateMachine
-	committed    signal // wakes run
-	chunks       chan receivedChunk
-	// prefetch belongs to run.
-	prefetch prefetchState
+	// inlineApplier is stateMachine, or nil.
+	inlineApplier InlineApplier
+	inlineHook    *executor.Hook
+	committed     signal // wakes run
+	chunks        chan receivedChunk
+
+	// writerMutex is held by the writer of the group's store and of appliedIndex, and guards the following fields. It is
+	// taken before the group's mutex, and the executor never waits for it.
+	writerMutex sync.Mutex
+	prefetch    prefetchState
+	receiver    snapshotReceiver
 }
 
-// run is the only writer of the group's store and of appliedIndex.
+func (a *applier) initialize(g *Group) {
+	a.group, a.receiver.group, a.stateMachine = g, g, g.node.config.NewStateMachine(g.index)
+	a.inlineApplier, _ = a.stateMachine.(InlineApplier)
+	a.inlineHook, a.committed, a.chunks = g.node.executor.NewHook(a.applyInline), newSignal(), make(chan receivedChunk, maxPendingChunks)
+}
+
+// scheduleApply follows a rise of the commit index.
+func (a *applier) scheduleApply() {
+	if g := a.group; a.inlineApplier != nil && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
+		a.inlineHook.Schedule()
+	} else {
+		a.committed.notify()
+	}
+}
+
+// applyInline runs on the executor.
+func (a *applier) applyInline() {
+	err := kv.ErrWouldBlock
+	if a.writerMutex.TryLock() {
+		if a.prefetch.isIdle() && a.receiver.restorer == nil {
+			err = a.applyCommittedEntries(true)
+		}
+		a.writerMutex.Unlock()
+	}
+	if errors.Is(err, kv.ErrWouldBlock) {
+		a.committed.notify()
+	} else if err != nil {
+		a.group.node.fail(err)
+	}
+}
+
 func (a *applier) run() {
 	g := a.group
-	receiver := snapshotReceiver{group: g}
-	defer receiver.abort()
-	for {
+	runLocked := func(step func() error) error {
+		a.writerMutex.Lock()
+		defer a.writerMutex.Unlock()
+		return step()
+	}
+	var err error
+	for isRunning := true; isRunning && err == nil; {
 		select {
 		case <-a.committed:
-			for entry := a.getNextCommittedEntry(); entry != nil; entry = a.getNextCommittedEntry() {
-				a.prefetchFrom(entry.GetIndex())
-				if err := a.applyEntry(entry); err != nil {
-					g.node.fail(fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.index, err))
-					return
-				}
-			}
-			receiver.abortIfObsolete()
+			err = runLocked(func() error { return a.applyCommittedEntries(false) })
 		case <-g.replica.topologyChanged:
-			if err := g.replica.followTopology(); err != nil {
-				g.node.fail(fmt.Errorf("delete the replica of group %d: %w", g.index, err))
-				return
-			}
-			if !g.replica.isHeld.Load() {
-				receiver.abort()
-			}
+			err = runLocked(a.followTopology)
 		case chunk := <-a.chunks:
-			chunk.reply(receiver.addChunk(chunk))
+			chunk.reply(runLocked(func() error { return a.receiver.addChunk(chunk) }))
 		case <-g.node.ctx.Done():
-			return
+			isRunning = false
 		}
 	}
+	if err != nil {
+		g.node.fail(err)
+	}
+	a.writerMutex.Lock() // It stays locked, so that the executor applies nothing to a store that is closing.
+	a.receiver.abort()
+}
+
+func (a *applier) followTopology() error {
+	g := a.group
+	if err := g.replica.followTopology(); err != nil {
+		return fmt.Errorf("delete the replica of group %d: %w", g.index, err)
+	}
+	if !g.replica.isHeld.Load() {
+		a.receiver.abort()
+	}
+	return nil
+}
+
+// applyCommittedEntries fails with kv.ErrWouldBlock at the first entry that is left to the group's goroutine, if isInline is set.
+func (a *applier) applyCommittedEntries(isInline bool) error {
+	byteCount := 0
+	for entry := a.getNextCommittedEntry(); entry != nil; entry = a.getNextCommittedEntry() {
+		if !isInline {
+			a.prefetchFrom(entry.GetIndex())
+		} else if byteCount += len(entry.Data); byteCount > maxInlineApplyBytes {
+			return kv.ErrWouldBlock
+		}
+		if err := a.applyEntry(entry, isInline); errors.Is(err, kv.ErrWouldBlock) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), a.group.index, err)
+		}
+	}
+	a.receiver.abortIfObsolete()
+	return nil
+}
+
+// canApplyInline excludes the entries without commands, which this package interprets.
+func (a *applier) canApplyInline(batch *wire.CommandBatch) bool {
+	return len(batch.Commands) > 0 && !slices.ContainsFunc(batch.Commands, func(command []byte) bool { return !a.inlineApplier.CanApplyInline(command) })
 }
 
 func (a *applier) getNextCommittedEntry() *raftpb.Entry {
@@ -85,18 +168,24 @@ func (a *applier) isQueueFull() bool {
 	return g.log.measureBytes(g.appliedIndex, g.commitIndex) >= maxBacklogBytes
 }
 
-func (a *applier) applyEntry(entry *raftpb.Entry) error {
+func (a *applier) applyEntry(entry *raftpb.Entry, isInline bool) error {
 	g := a.group
 	at := position{term: entry.GetTerm(), index: entry.GetIndex()}
 	var batch wire.CommandBatch
 	if err := batch.UnmarshalVTUnsafe(entry.Data); err != nil {
 		return errcode.New(errcode.Corrupt, "decode the command batch: %v", err)
 	}
+	update := g.store.Update
+	if isInline {
+		if !a.canApplyInline(&batch) {
+			return kv.ErrWouldBlock
+		}
+		update = g.store.TryUpdate
+	}
 	results := make([]any, len(batch.Commands))
-	a.prefetch.commandCount += len(batch.Commands)
 	var controlResult any = at.index
 	_, previousTerm := g.store.Applied()
-	err := g.store.Update(at.index, at.term, func(tx kv.Writer) {
+	err := update(at.index, at.term, func(tx kv.Writer) {
 		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}
 		if recoverer, ok := a.stateMachine.(Recoverer); ok && applied.GetRecoveryNumber() > getRecoveryNumber(previousTerm) {
 			recoverer.Recover(tx, applied)
@@ -125,6 +214,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	a.prefetch.commandCount += len(batch.Commands)
 	if g.index == 0 {
 		g.node.prerequisites.applied.Store(at.getSequence())
 	}

@@ -51,6 +51,8 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	tx.Set([]byte(countKey), binary.AppendUvarint(nil, uint64(count)))
 }
 
+func (m listMachine) CanApplyInline([]byte) bool { return m.server.applyGate.Load() == nil }
+
 // CountPrerequisites makes every command of group 0 one.
 func (listMachine) CountPrerequisites(reader kv.Reader) uint64 { return uint64(getCount(reader)) }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -64,7 +65,9 @@ type Config struct {
 	Pool      *rpc.Pool
 	// Server is where Start registers the node's handlers.
 	Server *rpc.Server
-	Logger *slog.Logger
+	// Executor runs the rounds, and must outlast the node. The default is one of its own.
+	Executor *executor.Executor
+	Logger   *slog.Logger
 	// WallClock supplies Entry.Time. The default is time.Now.
 	WallClock func() time.Time
 	// NewStateMachine is called once for each group.

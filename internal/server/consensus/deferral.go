@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -19,6 +18,8 @@ const deferralInterval = 4 * time.Millisecond
 
 // sendOrDefer queues m for a peer, with the deferred messages before it, unless m can wait too.
 func (r *replicator) sendOrDefer(f *follower, m *wire.RaftMessage) {
+	rounds := &r.group.node.rounds
+	defer rounds.requestRound()
 	isInQuorum := slices.Index(r.followers, f) < r.group.configurator.voterCount/2
 	switch getType(m) {
 	case raftpb.MsgApp:
@@ -41,7 +42,7 @@ func (r *replicator) sendOrDefer(f *follower, m *wire.RaftMessage) {
 		f.enqueue(m)
 		return
 	}
-	r.group.node.messageDeferred.notify()
+	rounds.hasDeferredMessages.Store(true)
 }
 
 // deferAppend merges m into the deferred append if it continues it, and otherwise sends that one.
@@ -85,28 +86,4 @@ func (r *replicator) demoteSilentFollowers() {
 		return isSilent
 	})
 	r.followers = append(r.followers, silent...)
-}
-
-func (n *Node) runDeferredSends() {
-	for {
-		select {
-		case <-n.messageDeferred:
-		case <-n.ctx.Done():
-			return
-		}
-		if periodic.Sleep(n.ctx, deferralInterval) != nil {
-			return
-		}
-		for _, g := range n.getGroups() {
-			if !g.replica.isHeld.Load() {
-				continue
-			}
-			g.mutex.Lock()
-			for _, f := range g.replicator.followers {
-				f.sendDeferred()
-			}
-			g.mutex.Unlock()
-		}
-		n.flushPeers()
-	}
 }

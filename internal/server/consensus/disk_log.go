@@ -45,7 +45,7 @@ func (n *Node) openLog() (err error) {
 		SegmentSize:        n.config.LogSegmentBytes,
 		MaxSpareSegments:   segmentsPerCheckpoint + 1,
 		PreallocationBytes: n.getLogReserveBytes(),
-		OnBatchDone:        n.flushPeers,
+		OnBatchDone:        n.executor.NewHook(n.rounds.runRound).Schedule,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see logWriter.isQueueFull.
 		MaxPendingBytes: math.MaxInt32,
@@ -131,6 +131,8 @@ func (w *logWriter) writeRecord(entry *raftpb.Entry) {
 	// A write that fails stays pending, and so holds back every later acknowledgement.
 	w.pendingWrites = append(w.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
 	w.pendingWriteBytes += size
+	g.node.rounds.pendingWriteBytes.Add(int64(size))
+	g.node.rounds.requestRound()
 	w.recordBuffer = slices.Grow(w.recordBuffer[:0], size)[:size]
 	_, err := record.MarshalToSizedBufferVT(w.recordBuffer)
 	if err == nil {
@@ -151,12 +153,13 @@ func (w *logWriter) finishWrite(at segmentlog.Position, err error) {
 	if !g.lock() {
 		return
 	}
-	defer g.unlockWithoutFlush() // the log flushes after the last callback of a sync
+	defer g.unlock()
 	w.lastWriteTicks = w.getWriteAge()
 	write := w.pendingWrites[0]
 	w.pendingWrites[0] = pendingWrite{}
 	w.pendingWrites = w.pendingWrites[1:]
 	w.pendingWriteBytes -= write.byteCount
+	g.node.rounds.pendingWriteBytes.Add(-int64(write.byteCount))
 	w.deferredMessageCount -= len(write.deferredMessages)
 	for _, m := range write.deferredMessages {
 		g.send(m)

@@ -6,10 +6,10 @@
 // with or without a vote. Servers create and delete their replicas to match (replica.go), and each
 // group's leader changes its voters (configuration.go).
 //
-// Concurrency. No goroutine owns a group. Whichever goroutine has an event (a proposal, a read, a
-// message, a tick or a finished sync) locks the group, steps Raft and handles its output. Nothing
-// waits for the disk, the network or the state machine under that lock. Each group has one
-// goroutine that applies committed entries and installs snapshots. A leader sends at once only to as many
+// Concurrency. Whichever goroutine has an event locks the group, steps Raft and queues its output. Nothing waits for
+// the disk, the network or the state machine under that lock. The node's executor receives the messages, ticks, and
+// runs the rounds that propose and send for all groups (round.go). It also applies small batches from memory. Each group
+// has a goroutine for the other entries and for snapshots (apply.go). A leader sends at once only to as many
 // followers as make a quorum, and to the others in batches (deferral.go).
 //
 // Durability. An entry enters the in-memory log at once and is sent while it is being synced. Votes

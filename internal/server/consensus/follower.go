@@ -33,7 +33,7 @@ type follower struct {
 	replicaHealth
 	// attemptTick is when this replica last handed the group to the peer, or 0.
 	attemptTick uint64
-	// deferredAppend and deferredHeartbeat wait for runDeferredSends.
+	// deferredAppend and deferredHeartbeat wait for roundScheduler.sendDeferred.
 	deferredAppend, deferredHeartbeat *wire.RaftMessage
 }
 

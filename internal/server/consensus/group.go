@@ -44,6 +44,8 @@ type Group struct {
 
 	// lastLeaderID survives restartRaft, which forgets the leader.
 	lastLeaderID uint64
+	// isInNextRound is set while the group is in roundScheduler.dueGroups.
+	isInNextRound bool
 
 	// The data path.
 	proposer   proposer
@@ -70,7 +72,7 @@ func newGroup(n *Node, index uint32) *Group {
 	g := &Group{node: n, index: index, logger: n.logger.With("group", index), store: n.database.Store(index)}
 	g.proposer.group, g.writer.group, g.replicator.group, g.reads.group, g.retention.group, g.catchUp.group = g, g, g, g, g, g
 	g.configurator.group, g.recovery.group, g.elector.group, g.slowLeader.group, g.transfer.group, g.health.group = g, g, g, g, g, g
-	g.applier = applier{group: g, stateMachine: n.config.NewStateMachine(index), committed: newSignal(), chunks: make(chan receivedChunk, maxPendingChunks)}
+	g.applier.initialize(g)
 	g.rejoiner = rejoiner{group: g, learnerID: n.sender.Incarnation, voterState: voterState{isEmpty: !n.membership.isInitialized.Load()}}
 	g.replica = replicaLifecycle{group: g, topologyChanged: newSignal()}
 	g.leaderTerm = leaderTerm{group: g, started: make(chan struct{})}
@@ -107,25 +109,24 @@ func (g *Group) checkLocked(condition func() bool) bool {
 	return condition()
 }
 
-// unlock handles Raft's output, unlocks the group and sends the resulting messages.
+// unlock handles Raft's output, leaves what is due to the next round, unlocks the group and runs the finished callbacks.
 func (g *Group) unlock() {
 	if value := recover(); value != nil {
 		failstop.ResumePanic(value)
 	}
-	g.unlockWithoutFlush()
-	g.node.flushPeers()
-}
-
-// unlockWithoutFlush is unlock for a caller that calls Node.flushPeers after several groups.
-func (g *Group) unlockWithoutFlush() {
-	for again := !g.isStopped; again; again = g.proposer.proposeNextEntry() || g.reads.requestReadIndex() {
-		g.drainRaft()
+	if !g.isStopped {
+		if g.drainRaft(); g.proposer.isEntryDue() || g.reads.isRequestDue() {
+			g.node.rounds.addGroup(g)
+		}
 	}
-	rejections := g.proposer.rejections
-	g.proposer.rejections = nil
+	rejections, finishedReads := g.proposer.rejections, g.reads.finishedBatches
+	g.proposer.rejections, g.reads.finishedBatches = nil, nil
 	g.mutex.Unlock()
 	for _, rejection := range rejections {
 		rejection.deliver()
+	}
+	for _, batch := range finishedReads {
+		batch.runCallbacks()
 	}
 }
 
@@ -140,7 +141,7 @@ func (g *Group) stop() {
 	g.applier.rejectChunks(err)
 	g.leaderTerm.end()
 	g.leadership.Store(&leadership{term: g.term})
-	g.unlockWithoutFlush()
+	g.unlock()
 }
 
 // adoptStorePosition makes the log agree with a store that is at the given applied position after a
@@ -190,7 +191,7 @@ func (g *Group) restartRaft() {
 }
 
 // drainRaft handles all of Raft's pending output. Raft is told at once that entries are stored and
-// applied, because the in-memory log stores them and the apply goroutine reads them from there.
+// applied, because the in-memory log stores them and the applier reads them from there.
 // Only the responses that promise durability wait for the disk.
 func (g *Group) drainRaft() {
 	for g.raft.HasReady() {
@@ -214,7 +215,7 @@ func (g *Group) drainRaft() {
 			g.dispatchMessage(m)
 		}
 		if len(ready.CommittedEntries) > 0 {
-			g.applier.committed.notify()
+			g.applier.scheduleApply()
 		}
 	}
 	g.rejoiner.advance()

@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -33,8 +33,10 @@ type Node struct {
 	self     *peer
 	database *kv.DB
 	log      *segmentlog.Log
+	executor *executor.Executor
 
 	groups     groupTable
+	rounds     roundScheduler
 	membership membership
 	identity   identityState
 	rejoin     rejoinState
@@ -55,8 +57,6 @@ type Node struct {
 	directoryLock chan struct{}
 	// segmentWritten wakes the checkpoint goroutine.
 	segmentWritten signal
-	// messageDeferred wakes runDeferredSends.
-	messageDeferred signal
 
 	ctx        context.Context // ends when the node closes or fails
 	cancel     context.CancelFunc
@@ -72,14 +72,13 @@ type Node struct {
 func Start(config Config) (*Node, error) {
 	config = config.withDefaults()
 	n := &Node{
-		config:          config,
-		logger:          config.Logger,
-		rejoin:          rejoinState{wake: newSignal()},
-		prerequisites:   prerequisiteState{missing: make(chan missingPrerequisite)},
-		directoryLock:   make(chan struct{}, 1),
-		segmentWritten:  newSignal(),
-		messageDeferred: newSignal(),
-		failed:          make(chan error, 1),
+		config:         config,
+		logger:         config.Logger,
+		rejoin:         rejoinState{wake: newSignal()},
+		prerequisites:  prerequisiteState{missing: make(chan missingPrerequisite)},
+		directoryLock:  make(chan struct{}, 1),
+		segmentWritten: newSignal(),
+		failed:         make(chan error, 1),
 	}
 	hasIdentityFile, err := n.loadFiles()
 	if err != nil {
@@ -88,6 +87,10 @@ func Start(config Config) (*Node, error) {
 	n.RequireFeatureLevel(max(config.MinFeatureLevel, format.MinFeatureLevel))
 	n.sender = &wire.RaftSender{Incarnation: newLearnerID(), Address: n.self.configuredAddress, FeatureLevel: format.CurrentFeatureLevel}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	if n.executor = config.Executor; n.executor == nil {
+		n.executor = executor.New()
+	}
+	n.rounds.initialize(n)
 	n.initializeArchive(config.FS)
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
@@ -117,8 +120,8 @@ func Start(config Config) (*Node, error) {
 	wire.ForceRejoin.Handle(config.Server, n.handleForceRejoin)
 	n.ForEachGroup(func(g *Group) { g.startGoroutine(g.applier.run) })
 	n.goroutines.Go(n.runMembershipWriter)
-	n.goroutines.Go(n.runTicks)
-	n.goroutines.Go(n.runDeferredSends)
+	n.rounds.startTicks()
+	n.goroutines.Go(n.stopGroupsAtEnd)
 	n.goroutines.Go(n.runCheckpoints)
 	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runIdentity)
@@ -168,6 +171,9 @@ func (n *Node) close() error {
 	if n.log != nil {
 		logErr = n.log.Close()
 	}
+	if n.config.Executor == nil {
+		n.executor.Close()
+	}
 	if n.database != nil {
 		databaseErr = n.database.Close()
 	}
@@ -194,26 +200,10 @@ func (n *Node) newStoppedError() error {
 	return errcode.New(errcode.Unavailable, "metadata server %s has stopped", n.self.name)
 }
 
-// runTicks ticks all groups together, so that their heartbeats share batches.
-func (n *Node) runTicks() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			n.measureHealth()
-			for _, g := range n.getGroups() {
-				if g.replica.isHeld.Load() && g.lock() {
-					g.tick()
-					g.unlockWithoutFlush()
-				}
-			}
-			n.flushPeers()
-		case <-n.ctx.Done():
-			n.stopGroups()
-			return
-		}
-	}
+// stopGroupsAtEnd fails the waiting requests once the node has failed.
+func (n *Node) stopGroupsAtEnd() {
+	<-n.ctx.Done()
+	n.stopGroups()
 }
 
 // signal wakes one goroutine. Notifications coalesce.

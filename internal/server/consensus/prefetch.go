@@ -36,6 +36,8 @@ type prefetchState struct {
 	lastIndex           uint64
 }
 
+func (s *prefetchState) isIdle() bool { return !s.isEnabled && len(s.startedEntries) == 0 }
+
 type prefetchedEntry struct {
 	index        uint64
 	commandCount int

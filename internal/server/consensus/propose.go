@@ -93,7 +93,7 @@ func (g *Group) ProposeIf(command []byte, check func() error, done func(result a
 	if err == nil {
 		err = g.proposer.enqueueCommand(command, done)
 	}
-	g.unlock()
+	g.mutex.Unlock()
 	if err != nil {
 		done(nil, err)
 	}
@@ -111,11 +111,14 @@ func (p *proposer) enqueueCommand(command []byte, done callback) error {
 	p.queuedCallbacks = append(p.queuedCallbacks, done)
 	p.queuedBytes += len(command)
 	g.requestCount++
+	if !g.isInNextRound && p.isEntryDue() {
+		g.node.rounds.addGroup(g)
+	}
 	return nil
 }
 
-// proposeNextEntry packs queued commands into an entry, if one is due, and reports whether it did.
-func (p *proposer) proposeNextEntry() bool {
+// isEntryDue reports whether queued commands may be proposed.
+func (p *proposer) isEntryDue() bool {
 	g := p.group
 	if len(p.queuedCommands) == 0 || p.isTransferring {
 		return false
@@ -124,7 +127,13 @@ func (p *proposer) proposeNextEntry() bool {
 	if len(p.queuedCommands) >= maxEntryCommands || p.queuedBytes >= maxEntryBytes {
 		limit = maxUncommittedFullEntries
 	}
-	if g.log.getLastIndex()-g.commitIndex >= limit || g.writer.isQueueFull() || g.applier.isQueueFull() {
+	return g.log.getLastIndex()-g.commitIndex < limit && !g.writer.isQueueFull() && !g.applier.isQueueFull()
+}
+
+// proposeNextEntry packs queued commands into an entry, if one is due, and reports whether it did.
+func (p *proposer) proposeNextEntry() bool {
+	g := p.group
+	if !p.isEntryDue() {
 		return false
 	}
 	count, byteCount := 0, 0

@@ -25,8 +25,10 @@ type readQueue struct {
 	// A read joins nextBatch, because a request that is already sent may get too old an index.
 	nextBatch        *readBatch
 	requestedBatch   *readBatch
-	confirmedBatches []*readBatch // waiting for the apply goroutine
-	readBatchCount   uint64
+	confirmedBatches []*readBatch // waiting for the applier
+	// finishedBatches have callbacks, which run when the group is unlocked.
+	finishedBatches []*readBatch
+	readBatchCount  uint64
 }
 
 type readBatch struct {
@@ -36,37 +38,55 @@ type readBatch struct {
 	requestLeader *leadership // the leadership when it was last requested
 	index         uint64
 	err           error
-	done          chan struct{}
+	callbacks     []func(error)
 }
 
-func (batch *readBatch) finish(err error) {
+func (batch *readBatch) runCallbacks() {
+	for _, done := range batch.callbacks {
+		done(batch.err)
+	}
+}
+
+func (q *readQueue) finishBatch(batch *readBatch, err error) {
 	batch.err = err
-	close(batch.done)
+	q.finishedBatches = append(q.finishedBatches, batch)
 }
 
 // Read calls read with a state that includes every command acknowledged before the call. It works
 // on leaders and followers, and returns Unavailable if it cannot get such a state within seconds. A
 // server without a replica returns NotLeader.
 func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
-	if !g.lock() {
-		return g.node.newStoppedError()
-	}
-	if !g.HasReplica() {
-		g.unlock()
-		return g.newNotLeaderError()
-	}
-	g.requestCount++
-	batch := g.reads.joinBatch()
-	g.unlock()
+	results := make(chan error, 1)
+	g.StartRead(func(err error) { results <- err })
 	select {
-	case <-batch.done:
+	case err := <-results:
+		if err != nil {
+			return err
+		}
+		return g.ReadLocal(read)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if batch.err != nil {
-		return batch.err
+}
+
+// StartRead calls done with nil once local reads are as recent as a Read, or else with the error of Read. It does so with
+// no lock held, possibly before it returns. done must not block.
+func (g *Group) StartRead(done func(error)) {
+	if !g.lock() {
+		done(g.node.newStoppedError())
+		return
 	}
-	return g.ReadLocal(read)
+	if !g.HasReplica() {
+		g.mutex.Unlock()
+		done(g.newNotLeaderError())
+		return
+	}
+	g.requestCount++
+	batch := g.reads.joinBatch()
+	if batch.callbacks = append(batch.callbacks, done); !g.isInNextRound && g.reads.isRequestDue() {
+		g.node.rounds.addGroup(g)
+	}
+	g.mutex.Unlock()
 }
 
 // joinBatch returns the batch whose read index is requested next.
@@ -74,7 +94,7 @@ func (q *readQueue) joinBatch() *readBatch {
 	if q.nextBatch == nil {
 		q.readBatchCount++
 		id := binary.AppendUvarint(binary.AppendUvarint(nil, q.group.node.sender.Incarnation), q.readBatchCount)
-		q.nextBatch = &readBatch{id: id, creationTick: q.group.tickCount, done: make(chan struct{})}
+		q.nextBatch = &readBatch{id: id, creationTick: q.group.tickCount}
 	}
 	return q.nextBatch
 }
@@ -82,12 +102,23 @@ func (q *readQueue) joinBatch() *readBatch {
 // ReadLocal calls read with the state that this server has applied. The state is committed, but may
 // be stale, and may be older after a restart than before it. Commands wait until read returns.
 func (g *Group) ReadLocal(read func(kv.Reader) error) error {
-	err := g.store.View(func(reader kv.Reader) error {
-		if !g.HasReplica() {
-			return g.newNotLeaderError()
-		}
-		return read(reader)
-	})
+	return g.convertReadError(g.store.View(func(reader kv.Reader) error { return g.readReplica(reader, read) }))
+}
+
+// TryReadLocal is ReadLocal for an executor. It fails with kv.ErrWouldBlock as kv.Store.TryView does.
+func (g *Group) TryReadLocal(read func(kv.Reader) error) error {
+	return g.convertReadError(g.store.TryView(func(reader kv.Reader) error { return g.readReplica(reader, read) }))
+}
+
+func (g *Group) readReplica(reader kv.Reader, read func(kv.Reader) error) error {
+	if !g.HasReplica() {
+		return g.newNotLeaderError()
+	}
+	return read(reader)
+}
+
+// convertReadError stops the node if its database has failed.
+func (g *Group) convertReadError(err error) error {
 	if err == nil {
 		return nil
 	}
@@ -98,8 +129,8 @@ func (g *Group) ReadLocal(read func(kv.Reader) error) error {
 	return err
 }
 
-// requestReadIndex asks the leader for a read index, if a batch needs one, and reports whether it did.
-func (q *readQueue) requestReadIndex() bool {
+// isRequestDue reports whether a batch needs a read index, and the leader can be asked for it.
+func (q *readQueue) isRequestDue() bool {
 	g := q.group
 	if q.nextBatch == nil && q.requestedBatch == nil || g.softState.Lead == raft.None {
 		return false
@@ -108,14 +139,20 @@ func (q *readQueue) requestReadIndex() bool {
 	if g.isLeader() && g.log.getPosition(g.commitIndex).term != g.term {
 		return false
 	}
+	batch := q.requestedBatch
+	return batch == nil || batch.requestLeader != g.leadership.Load() || g.tickCount-batch.requestTick >= readRetryTicks
+}
+
+// requestReadIndex asks the leader for a read index, if that is due, and reports whether it did.
+func (q *readQueue) requestReadIndex() bool {
+	if !q.isRequestDue() {
+		return false
+	}
 	if q.requestedBatch == nil {
 		q.requestedBatch, q.nextBatch = q.nextBatch, nil
 	}
-	batch, current := q.requestedBatch, g.leadership.Load()
-	if batch.requestLeader == current && g.tickCount-batch.requestTick < readRetryTicks {
-		return false
-	}
-	batch.requestLeader, batch.requestTick = current, g.tickCount
+	g, batch := q.group, q.requestedBatch
+	batch.requestLeader, batch.requestTick = g.leadership.Load(), g.tickCount
 	g.raft.ReadIndex(batch.id)
 	return true
 }
@@ -133,7 +170,7 @@ func (q *readQueue) confirmRead(state raft.ReadState) {
 
 func (q *readQueue) releaseReads() {
 	for len(q.confirmedBatches) > 0 && q.confirmedBatches[0].index <= q.group.appliedIndex {
-		q.confirmedBatches[0].finish(nil)
+		q.finishBatch(q.confirmedBatches[0], nil)
 		q.confirmedBatches = q.confirmedBatches[1:]
 	}
 }
@@ -159,7 +196,7 @@ func (q *readQueue) rejectReads(beforeTick uint64, err error) {
 		if batch == nil || batch.creationTick >= beforeTick {
 			return false
 		}
-		batch.finish(err)
+		q.finishBatch(batch, err)
 		return true
 	}
 	q.confirmedBatches = slices.DeleteFunc(q.confirmedBatches, rejectIfOld)

@@ -74,10 +74,9 @@ func (n *Node) handleStepRaft(caller rpc.Peer, batch *wire.RaftBatch, reply func
 	for _, m := range batch.Messages {
 		if g, err := n.findGroup(m.Group); err == nil && g.lock() {
 			g.receive(from, batch.Sender.Incarnation, m)
-			g.unlockWithoutFlush()
+			g.unlock()
 		}
 	}
-	n.flushPeers()
 	reply(&wire.Empty{}, nil)
 }
 

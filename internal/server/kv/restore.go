@@ -113,7 +113,8 @@ func (r *Restorer) Commit() error {
 		r.paths = nil // Pebble has moved the files.
 		s.db.dirtyBytes.Add(-s.active.size)
 		s.active, s.cacheOwner = newBuffer(0), s.db.lastID.Add(1)
-		s.applied, s.written = r.applied, r.applied
+		s.written = r.applied
+		s.setApplied(r.applied)
 		return nil
 	})
 }

@@ -47,6 +47,8 @@ type Store struct {
 	// writeBackCount is the number of write-backs that have finished.
 	writeBackCount uint64
 
+	// appliedMutex is held too when applied changes, so either mutex permits reading it.
+	appliedMutex sync.Mutex
 	// attempt is the state of the running TryUpdate.
 	attempt memoryWriter
 
@@ -73,12 +75,18 @@ func loadStore(db *DB, group uint32) *Store {
 	return store
 }
 
-// Applied returns the position of the last Update or restore, or zeros for a new Store. It must not
-// be called within a View or Update of the same Store.
+// Applied returns the position of the last Update or restore, or zeros for a new Store. It waits for neither.
 func (s *Store) Applied() (index, term uint64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.appliedMutex.Lock()
+	defer s.appliedMutex.Unlock()
 	return s.applied.index, s.applied.term
+}
+
+// setApplied requires mutex.
+func (s *Store) setApplied(applied position) {
+	s.appliedMutex.Lock()
+	defer s.appliedMutex.Unlock()
+	s.applied = applied
 }
 
 // View calls read with the current state. Updates wait until read returns.
@@ -111,7 +119,7 @@ func (s *Store) runUpdate(applied position, tx Writer, write func(Writer)) (err 
 	defer s.recoverReadFailure(&err, true)
 	previousSize := s.active.size
 	write(tx)
-	s.applied = applied
+	s.setApplied(applied)
 	s.db.addDirtyBytes(s.active.size - previousSize)
 	return nil
 }

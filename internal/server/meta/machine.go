@@ -85,6 +85,11 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 	batch.Flush()
 }
 
+// CanApplyInline implements consensus.InlineApplier.
+func (shardMachine) CanApplyInline(command []byte) bool {
+	return len(command) > 0 && (commandKind(command[0]) == kindCommit || commandKind(command[0]) == kindLimitedCommit)
+}
+
 // commitDecoder is the memory of one decoded commit at a time. No result refers to it.
 type commitDecoder struct {
 	request   wire.CommitRequest

@@ -80,9 +80,11 @@ const (
 
 var errQueuePanicked = errcode.New(errcode.Internal, "the queue of the file panicked; see the server's log")
 
-// Replica reads a shard's applied state.
+// Replica reads a shard's applied state, as consensus.Group does.
 type Replica interface {
 	ReadLocal(read func(kv.Reader) error) error
+	TryReadLocal(read func(kv.Reader) error) error
+	Prefetch(read func(kv.Reader))
 }
 
 // Coordinator holds the queues of one shard.

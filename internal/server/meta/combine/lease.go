@@ -87,7 +87,7 @@ func (l *lease) covers(combined []*wire.CombinedOperation) bool {
 }
 
 // grantLease hands a result of takeBatch to the client that can apply it. It drops a solo entry whose client
-// is not connected.
+// is not connected. Its reads precede its changes.
 func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 	if len(batch) == 0 {
 		return nil
@@ -97,8 +97,8 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		q.removeEntry(first, &wire.SubmitResponse{}, nil)
 		return nil
 	}
-	lookup := &wire.LookupRequest{Volume: first.request.Volume, File: first.request.File, Ranges: getBoundaryRanges(batch)}
-	current, err := q.coordinator.shard.Lookup(reader, lookup)
+	shard := q.coordinator.shard
+	current, err := shard.Lookup(reader, q.newLookup(batch))
 	if err != nil {
 		return err
 	}
@@ -106,16 +106,17 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		q.requestProbe(first, current.State)
 		return nil
 	}
-	granted := q.startLease(current)
 	if first.isCombiningDisabled {
+		endedFreezes, modeVersion := shard.FindEndedFreezes(reader, q.key), shard.GetModeVersion(reader, q.key)
+		granted := q.startLease(current)
 		if granted.owner = first; q.candidate == first {
 			granted.combinerID = first.request.CandidateId
 		}
-		granted.grant.EndedFreezes = q.coordinator.shard.FindEndedFreezes(reader, q.key)
-		granted.grant.ModeVersion = q.coordinator.shard.GetModeVersion(reader, q.key)
+		granted.grant.EndedFreezes, granted.grant.ModeVersion = endedFreezes, modeVersion
 		first.sendResponse(&wire.SubmitResponse{Grant: granted.grant}, nil)
 		return nil
 	}
+	granted := q.startLease(current)
 	granted.batch, granted.combinerID = batch, q.combiner.id
 	for _, e := range batch {
 		granted.grant.Batch = append(granted.grant.Batch, e.request.Queued)

@@ -15,9 +15,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
-type panickingReplica struct{}
+type panickingReplica struct{ Replica }
 
-func (panickingReplica) ReadLocal(func(kv.Reader) error) error { panic("defect") }
+func (panickingReplica) TryReadLocal(func(kv.Reader) error) error { panic("defect") }
 
 func TestPanicDiscardsOnlyItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -7,9 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
-	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 // queue holds the submitted operations of one file.
@@ -23,6 +21,10 @@ type queue struct {
 	entries map[slotKey]*entry
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
+	// taken is the batch that grantNextLease is forming.
+	taken []*entry
+	// isLoading is set while a goroutine waits for the state that dispatchBatch needs.
+	isLoading bool
 	// unsealed holds the entries that have no copy for the combiner, until it is announced to them.
 	unsealed []*entry
 	lease    *lease
@@ -171,70 +173,6 @@ type blockRange interface {
 
 func hasOverlap(a, b blockRange) bool {
 	return max(a.GetFirstBlock(), b.GetFirstBlock()) < min(a.GetFirstBlock()+uint64(a.GetBlockCount()), b.GetFirstBlock()+uint64(b.GetBlockCount()))
-}
-
-// dispatchBatch answers the finished entries at the head of the queue and grants the next lease, if the
-// file is free.
-func (q *queue) dispatchBatch() {
-	if q.lease != nil || q.directCommitCount > 0 || q.recallTimer != nil || len(q.waiting) == 0 {
-		return
-	}
-	err := q.coordinator.replica.ReadLocal(func(reader kv.Reader) error {
-		for q.lease == nil && len(q.waiting) > 0 {
-			if err := q.grantLease(reader, q.takeBatch(reader)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		q.answerAll(err)
-	}
-}
-
-// takeBatch removes entries from the head of the queue: one solo entry, or as many others as fit.
-func (q *queue) takeBatch(reader kv.Reader) (batch []*entry) {
-	var size int64
-	operationLimit := q.getBatchOperationLimit()
-	getModeVersion := sync.OnceValue(func() uint64 { return q.coordinator.shard.GetModeVersion(reader, q.key) })
-	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
-		e := q.waiting[0]
-		if e.request.ExpectsNoFreeze && q.coordinator.shard.GetFreezeCount(reader, q.key) != 0 {
-			e.isCombiningDisabled = true // Only its client can check the path again.
-		}
-		if version := e.request.AttributeVersion; version != 0 && version < getModeVersion() {
-			e.isCombiningDisabled = true // Only its client can check the mode again.
-		}
-		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
-			continue
-		}
-		if !e.isCombiningDisabled && e.hasAccessChanged() {
-			if e.isAwaited() {
-				q.expectResubmission(e)
-			}
-			q.removeEntry(e, &wire.SubmitResponse{}, nil) // The gate decides about its resubmission.
-			continue
-		}
-		size += e.getSize()
-		if len(batch) > 0 && (e.isCombiningDisabled || batch[0].isCombiningDisabled || len(batch) == operationLimit || size > q.combiner.batchByteLimit) {
-			break
-		}
-		batch = append(batch, e)
-	}
-	return batch
-}
-
-func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
-	operation := e.request.Queued.Operation
-	switch state, result := session.GetOutcome(reader, operation); state {
-	case session.Pending:
-		return false
-	case session.Applied:
-		q.removeEntry(e, &wire.SubmitResponse{Applied: true, SealedResult: result}, nil)
-	default:
-		q.removeEntry(e, nil, errcode.New(errcode.SessionExpired, "operation %d of session %d is finished", operation.Sequence, operation.Session))
-	}
-	return true
 }
 
 // answerAll ends the lease and the term, and answers every entry: with err, or else with a request to submit again.
