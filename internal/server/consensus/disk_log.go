@@ -40,12 +40,14 @@ type pendingWrite struct {
 
 func (n *Node) openLog() (err error) {
 	n.log, err = segmentlog.Open(segmentlog.Options{
-		FS:                 n.config.FS,
-		Directory:          n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
-		SegmentSize:        n.config.LogSegmentBytes,
-		MaxSpareSegments:   segmentsPerCheckpoint + 1,
-		PreallocationBytes: n.getLogReserveBytes(),
-		OnBatchDone:        n.executor.NewHook(n.rounds.runRound).Schedule,
+		FS:                  n.config.FS,
+		Directory:           n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
+		SegmentSize:         n.config.LogSegmentBytes,
+		MaxSpareSegments:    segmentsPerCheckpoint + 1,
+		PreallocationBytes:  n.getLogReserveBytes(),
+		OnBatchDone:         n.rounds.runRound,
+		Executor:            n.executor,
+		IsSubmittedByCaller: true,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see logWriter.isQueueFull.
 		MaxPendingBytes: math.MaxInt32,
@@ -132,7 +134,7 @@ func (w *logWriter) writeRecord(entry *raftpb.Entry) {
 	w.pendingWrites = append(w.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
 	w.pendingWriteBytes += size
 	g.node.rounds.pendingWriteBytes.Add(int64(size))
-	g.node.rounds.requestRound()
+	defer g.node.rounds.requestRound()
 	w.recordBuffer = slices.Grow(w.recordBuffer[:0], size)[:size]
 	_, err := record.MarshalToSizedBufferVT(w.recordBuffer)
 	if err == nil {

@@ -106,7 +106,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.space.canWait.Store(true)
 
-	wire.StepRaft.HandleInline(config.Server, n.handleStepRaft)
+	wire.StepRaft.HandleCall(config.Server, n.handleStepRaft)
 	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
 	wire.Survey.Handle(config.Server, n.handleSurvey)
 	wire.CopyLog.Handle(config.Server, n.handleCopyLog)

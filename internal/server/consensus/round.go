@@ -79,6 +79,7 @@ func (r *roundScheduler) runRound() {
 	r.isHolding.Store(true)
 	if r.isRequested.Swap(false) {
 		r.proposeDueGroups()
+		r.node.log.Submit()
 		r.node.flushPeers()
 		if r.hasDeferredMessages.Swap(false) && !r.isDeferralTimerRunning {
 			r.isDeferralTimerRunning = true

@@ -65,10 +65,10 @@ func (n *Node) flushPeer(p *peer) {
 	p.hasMessages.Store(false)
 }
 
-func (n *Node) handleStepRaft(caller rpc.Peer, batch *wire.RaftBatch, reply func(*wire.Empty, error)) {
-	from, err := n.identifySender(caller, batch.Sender)
+func (n *Node) handleStepRaft(call rpc.Call[wire.Empty], batch *wire.RaftBatch) {
+	from, err := n.identifySender(call.GetCaller(), batch.Sender)
 	if err != nil {
-		reply(nil, err)
+		call.Reply(nil, err)
 		return
 	}
 	for _, m := range batch.Messages {
@@ -77,7 +77,7 @@ func (n *Node) handleStepRaft(caller rpc.Peer, batch *wire.RaftBatch, reply func
 			g.unlock()
 		}
 	}
-	reply(&wire.Empty{}, nil)
+	call.Reply(&wire.Empty{}, nil)
 }
 
 // identifySender returns the member that made a request. It refuses a process that has a member's

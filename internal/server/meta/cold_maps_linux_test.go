@@ -112,10 +112,15 @@ func (s *coldSession) overwriteBlock(file format.FileID, block uint64) {
 
 func (s *coldSession) lookUpBlock(file format.FileID, block uint64) {
 	request := &wire.LookupRequest{Volume: testVolume, File: file[:], Ranges: []*wire.BlockRange{{FirstBlock: block, BlockCount: 1}}, AllowStale: true}
-	if response, err := s.serveLookup(s.Context(), request); len(response.GetExtents()) != 1 {
-		s.Fatalf("lookup: response %v, error %v", response, err)
-	}
+	s.startLookup(request, s, func(response *wire.LookupResponse, err error) {
+		if len(response.GetExtents()) != 1 {
+			s.Errorf("lookup: response %v, error %v", response, err)
+		}
+	})
 }
+
+// RunTask uses the session's own goroutine.
+func (*coldSession) RunTask(task func()) { task() }
 
 func (s *coldSession) createFiles(fileCount uint64) {
 	for index := s.id - 1; index < fileCount; index += coldSessionCount {

@@ -10,20 +10,46 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/combine"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
 )
 
-// handleCommit is the hot path. It runs on the connection's reader and replies from the goroutine that
-// applies the entry. Only a commit that carries its blocks or reaches a follower has a goroutine of its own.
-func (s *Server) handleCommit(caller rpc.Peer, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	revocationCount := s.gate.GetRevocationCount(caller)
+// maxShareRequests bounds the requests for a share that one copy of a commit causes.
+const maxShareRequests = 8
+
+// pendingCommit is a commit between its arrival and its reply. Its methods are in the order of the steps, and one runs at a
+// time. Those that may wait run as tasks, which a commit needs only if it reaches a follower, carries its blocks, or is refused.
+type pendingCommit struct {
+	server  *Server
+	target  *shard
+	key     content.FileKey
+	request *wire.CommitRequest
+	call    rpc.Call[wire.CommitResponse]
+	// finish passes the result to the file's queue, which calls reply.
+	finish combine.CommitReply
+	// revocationCount is the gate's at the commit's arrival. After a later revocation, the client must send the commit again.
+	revocationCount uint64
+	// accessVersion is the gate's at the last proposal.
+	accessVersion uint64
+	// isRelayDeclined is set once the relay has stored blocks that were optional.
+	isRelayDeclined bool
+
+	// shares and shareErr are the result of the last of shareRequestCount calls of requestShare.
+	shares            *wire.QuotaShares
+	shareErr          error
+	shareRequestCount int
+}
+
+// handleCommit is the hot path. It runs on the connection's executor.
+func (s *Server) handleCommit(call rpc.Call[wire.CommitResponse], request *wire.CommitRequest) {
+	revocationCount := s.gate.GetRevocationCount(call.GetCaller())
 	key, err := content.ValidateCommit(request)
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
-	if err == nil && (request.AllowOwnChanges || request.AllowTrashed || request.AttributeVersion != 0) && !s.features.HasLevel(format.FeatureLevel3) {
+	if err == nil && (request.AllowOwnChanges || request.AllowTrashed || request.AttributeVersion != 0) && !s.features.HasLevelWithoutWaiting(format.FeatureLevel3) {
 		// The client has seen the level before this server's replica has, and sends the request again.
 		err = errcode.New(errcode.Unavailable, "allow_own_changes, allow_trashed and attribute_version need feature level %d", format.FeatureLevel3)
 	}
@@ -31,144 +57,148 @@ func (s *Server) handleCommit(caller rpc.Peer, request *wire.CommitRequest, repl
 		err = s.getFileShard(key.File).group.CheckSpace()
 	}
 	if err != nil {
-		reply(nil, err)
+		call.Reply(nil, err)
 		return
 	}
-	target := s.getFileShard(key.File)
-	if _, isLeader := target.group.Leadership(); isLeader {
-		s.admitCommit(target, key, request, revocationCount, reply)
+	c := &pendingCommit{server: s, target: s.getFileShard(key.File), key: key, request: request, call: call, revocationCount: revocationCount}
+	if _, isLeader := c.target.group.Leadership(); isLeader {
+		c.enterQueue()
 		return
 	}
 	s.commitTasks.Go(func() {
-		if err := target.group.AwaitLeader(context.Background()); err != nil {
-			reply(nil, err)
+		if err := c.target.group.AwaitLeader(context.Background()); err != nil {
+			call.Reply(nil, err)
 			return
 		}
-		s.admitCommit(target, key, request, revocationCount, reply)
+		c.enterQueue()
 	})
 }
 
-// admitCommit redirects a commit that would overtake the file's queue, and passes any other on.
-func (s *Server) admitCommit(target *shard, key content.FileKey, request *wire.CommitRequest, revocationCount uint64, reply func(*wire.CommitResponse, error)) {
-	if request.Lease == 0 && !request.Create {
-		reply = target.addCommitReservation(key, request.Operation.GetSession(), reply)
-	}
-	finish, admitted := target.queues.Admit(key, request, reply)
-	if !admitted {
-		reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
-		return
-	}
-	if request.Relay == wire.RelayMode_RELAY_NONE {
-		s.proposeCommit(target, request, revocationCount, shareAnswer{}, finish)
-	} else {
-		s.commitTasks.Go(func() { s.relayCommit(target, request, revocationCount, finish) })
+// enterQueue redirects a commit that would overtake the file's queue, and passes any other on.
+func (c *pendingCommit) enterQueue() {
+	var isAdmitted bool
+	switch c.finish, isAdmitted = c.target.queues.Admit(c.key, c.request, c.reply); {
+	case !isAdmitted:
+		c.reply(&wire.CommitResponse{Status: wire.CommitResponse_REDIRECTED}, nil)
+	case c.request.Relay == wire.RelayMode_RELAY_NONE:
+		c.checkRecovery()
+	default:
+		c.server.commitTasks.Go(c.relayBlocks)
 	}
 }
 
-// relayCommit proposes a commit once the blocks that it carries are durable.
-func (s *Server) relayCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, finish func(*wire.CommitResponse, error)) {
-	isDeclined := request.Relay == wire.RelayMode_RELAY_OPTIONAL
-	if err := s.relay.Store(request); errors.Is(err, errcode.Unavailable) {
-		finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
-		return
-	} else if err != nil {
-		finish(nil, err)
+// relayBlocks continues once the blocks that the commit carries are durable.
+func (c *pendingCommit) relayBlocks() {
+	isDeclined := c.request.Relay == wire.RelayMode_RELAY_OPTIONAL
+	switch err := c.server.relay.Store(c.request); {
+	case errors.Is(err, errcode.Unavailable):
+		c.finish(&wire.CommitResponse{Status: wire.CommitResponse_NOT_RELAYED, RelayDeclined: true}, nil)
+	case err != nil:
+		c.finish(nil, err)
+	default:
+		c.isRelayDeclined = isDeclined
+		c.checkRecovery()
+	}
+}
+
+// checkRecovery calls checkRecoveredCommit until a recovered shard is repaired.
+func (c *pendingCommit) checkRecovery() {
+	if c.request.Create || c.target.repairedRecoveryNumber.Load() == c.target.getRecoveryNumber() {
+		c.propose(false)
 		return
 	}
-	s.proposeCommit(target, request, revocationCount, shareAnswer{}, func(response *wire.CommitResponse, err error) {
-		if response != nil {
-			response.RelayDeclined = isDeclined
+	c.server.commitTasks.Go(func() {
+		if err := c.server.checkRecoveredCommit(c.target, c.request); err != nil {
+			c.finish(nil, err)
+			return
 		}
-		finish(response, err)
+		c.propose(true)
 	})
 }
 
-// maxShareRequests bounds the requests for a share that one copy of a commit causes.
-const maxShareRequests = 8
+// propose leads to handleResult, once a quorum has logged the commit and shardMachine.Apply has checked it.
+func (c *pendingCommit) propose(canWait bool) {
+	s := c.server
+	c.request.RefuseReusedWriteIds = true
+	c.request.RecordWriter = s.features.HasLevelWithoutWaiting(format.FeatureLevel3)
+	c.accessVersion = s.gate.GetVersion()
+	switch command, err := c.encodeCommand(canWait); {
+	case errors.Is(err, kv.ErrWouldBlock):
+		s.commitTasks.Go(func() { c.propose(true) })
+	case err != nil:
+		c.finish(nil, err)
+	default:
+		c.target.group.ProposeIf(command, func() error { return s.gate.CheckRevocationCount(c.revocationCount) }, c.handleResult)
+	}
+}
 
-// shareAnswer is the result of a commit's last requestShare.
-type shareAnswer struct {
-	shares       *wire.QuotaShares
-	err          error
-	requestCount int
+func (c *pendingCommit) handleResult(result any, err error) {
+	switch refusal := result.(type) {
+	case *content.ShareError:
+		c.retryWithShare(refusal.Request)
+	case *readlease.ConflictError:
+		c.server.commitTasks.Go(func() { c.retryAfterRecall(refusal) })
+	default:
+		response, err := convertResult[wire.CommitResponse](result, err)
+		if response != nil {
+			response.RelayDeclined = c.isRelayDeclined
+		}
+		c.finish(response, err)
+	}
 }
 
 // retryWithShare proposes the commit again even after a refusal, because another copy of it may have used the
 // quota, and only the state machine detects duplicates.
-func (s *Server) retryWithShare(target *shard, request *wire.CommitRequest, revocationCount uint64, needed *wire.QuotaShareRequest, previous shareAnswer, finish func(*wire.CommitResponse, error)) {
+func (c *pendingCommit) retryWithShare(needed *wire.QuotaShareRequest) {
 	switch {
-	case previous.err != nil:
-		finish(nil, previous.err)
-	case previous.requestCount == maxShareRequests:
-		finish(nil, errcode.New(errcode.Overloaded, "other commits have used %d quota shares of shard %d", maxShareRequests, target.Index))
+	case c.shareErr != nil:
+		c.finish(nil, c.shareErr)
+	case c.shareRequestCount == maxShareRequests:
+		c.finish(nil, errcode.New(errcode.Overloaded, "other commits have used %d quota shares of shard %d", maxShareRequests, c.target.Index))
 	default:
-		s.commitTasks.Go(func() {
-			shares, err := s.requestShare(needed)
-			s.proposeCommit(target, request, revocationCount, shareAnswer{shares, err, previous.requestCount + 1}, finish)
+		c.server.commitTasks.Go(func() {
+			c.shares, c.shareErr = c.server.requestShare(needed)
+			c.shareRequestCount++
+			c.checkRecovery()
 		})
 	}
 }
 
-// proposeCommit is proposeCheckedCommit, preceded by checkRecoveredCommit until a recovered shard is repaired.
-func (s *Server) proposeCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
-	if request.Create || target.repairedRecoveryNumber.Load() == target.getRecoveryNumber() {
-		s.proposeCheckedCommit(target, request, revocationCount, answer, finish)
-		return
-	}
-	s.commitTasks.Go(func() {
-		if err := s.checkRecoveredCommit(target, request); err != nil {
-			finish(nil, err)
-			return
+// retryAfterRecall proposes the commit again once the file's read leases have ended.
+func (c *pendingCommit) retryAfterRecall(conflict *readlease.ConflictError) {
+	err := c.target.leases.Recall(context.Background(), conflict, func() {
+		if c.server.gate.GetVersion() == c.accessVersion {
+			c.checkRecovery()
+		} else { // The client sends the commit again, through the gate.
+			c.finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", c.request.File))
 		}
-		s.proposeCheckedCommit(target, request, revocationCount, answer, finish)
 	})
-}
-
-// proposeCheckedCommit calls finish once a quorum has logged the commit and shardMachine.Apply has checked it.
-// It proposes the commit again after recalling the file's read leases, or raising the shard's share of a quota.
-// revocationCount is the gate's at the commit's arrival. After a later revocation, the client must send the commit again.
-func (s *Server) proposeCheckedCommit(target *shard, request *wire.CommitRequest, revocationCount uint64, answer shareAnswer, finish func(*wire.CommitResponse, error)) {
-	request.RefuseReusedWriteIds = true
-	request.RecordWriter = s.features.HasLevel(format.FeatureLevel3)
-	accessVersion := s.gate.GetVersion()
-	command, err := s.encodeCommit(target, request, answer.shares)
 	if err != nil {
-		finish(nil, err)
-		return
+		c.finish(nil, err)
 	}
-	target.group.ProposeIf(command, func() error { return s.gate.CheckRevocationCount(revocationCount) }, func(result any, err error) {
-		if refusal, needsShare := result.(*content.ShareError); needsShare {
-			s.retryWithShare(target, request, revocationCount, refusal.Request, answer, finish)
-			return
-		}
-		conflict, isLeased := result.(*readlease.ConflictError)
-		if !isLeased {
-			finish(convertResult[wire.CommitResponse](result, err))
-			return
-		}
-		proposeAgain := func() {
-			if s.gate.GetVersion() == accessVersion {
-				s.proposeCommit(target, request, revocationCount, answer, finish)
-			} else { // The client sends the commit again, through the gate.
-				finish(nil, errcode.New(errcode.Unavailable, "access rights changed during the recall of the read leases of file %x", request.File))
-			}
-		}
-		s.commitTasks.Go(func() {
-			if err := target.leases.Recall(context.Background(), conflict, proposeAgain); err != nil {
-				finish(nil, err)
-			}
-		})
-	})
 }
 
-// encodeCommit returns the command of a commit. If the commit can grow a file of a volume with a
+func (c *pendingCommit) reply(response *wire.CommitResponse, err error) {
+	if c.request.Lease == 0 && !c.request.Create {
+		c.target.updateCommitReservation(c.key, c.request.Operation.GetSession(), err)
+	}
+	c.call.Reply(response, err)
+}
+
+// encodeCommand returns the command of the commit. If the commit can grow a file of a volume with a
 // quota, the command carries the shard's share of it, so that every replica decides alike. The share is
-// from shares, which may be nil, unless this server's replica of the cluster group is as new.
-func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares *wire.QuotaShares) ([]byte, error) {
+// from c.shares, which may be nil, unless this server's replica of the cluster group is as new.
+func (c *pendingCommit) encodeCommand(canWait bool) ([]byte, error) {
+	request, shares := c.request, c.shares
 	var limit uint64
 	var err error
 	if request.Edge != nil {
-		err = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+		clusterGroup := c.server.node.Group(format.ClusterGroup)
+		read := clusterGroup.TryReadLocal
+		if canWait {
+			read = clusterGroup.ReadLocal
+		}
+		err = read(func(reader kv.Reader) error {
 			if limit = cluster.GetQuota(reader, request.Volume); limit == 0 {
 				return nil
 			}
@@ -184,5 +214,5 @@ func (s *Server) encodeCommit(target *shard, request *wire.CommitRequest, shares
 	case limit == 0:
 		return encodeCommand(kindCommit, request)
 	}
-	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(target.Index), ShareVersion: &shares.Version})
+	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(c.target.Index), ShareVersion: &shares.Version})
 }

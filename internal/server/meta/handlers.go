@@ -10,11 +10,11 @@ import (
 )
 
 func (s *Server) registerHandlers() {
-	wire.Commit.HandleInline(s.rpcServer, s.handleCommit)
-	wire.Submit.Handle(s.rpcServer, s.handleSubmit)
-	wire.AwaitBatch.Handle(s.rpcServer, s.handleAwaitBatch)
+	wire.Commit.HandleCall(s.rpcServer, s.handleCommit)
+	wire.Submit.HandleCall(s.rpcServer, s.handleSubmit)
+	wire.AwaitBatch.HandleCall(s.rpcServer, s.handleAwaitBatch)
 	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)
-	wire.Lookup.Handle(s.rpcServer, s.handleLookup)
+	wire.Lookup.HandleCall(s.rpcServer, s.handleLookup)
 	wire.Pin.Handle(s.rpcServer, s.handlePin)
 	wire.Unpin.Handle(s.rpcServer, s.handleUnpin)
 	wire.Abort.Handle(s.rpcServer, s.handleAbort)

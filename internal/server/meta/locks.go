@@ -66,21 +66,18 @@ func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksReq
 // assumedRoundTripMicroseconds stands for the round trip of a direct commit's client, which the request does not state.
 const assumedRoundTripMicroseconds = 1_000_000
 
-// addCommitReservation wraps the reply to a direct commit. After a freeze has refused it, new freezes wait for its
+// updateCommitReservation precedes the reply to a direct commit. After a freeze has refused it, new freezes wait for its
 // next copy, because overlapping ones would refuse every copy. A commit under a lease has combine's freezeDelay instead.
-func (s *shard) addCommitReservation(key content.FileKey, sessionID uint64, reply func(*wire.CommitResponse, error)) func(*wire.CommitResponse, error) {
-	return func(response *wire.CommitResponse, err error) {
-		if errors.Is(err, content.ErrFileFrozen) {
-			s.commitReservations.TryReserve(key, sessionID, assumedRoundTripMicroseconds)
-		} else {
-			s.commitReservations.Release(key, sessionID)
-		}
-		reply(response, err)
+func (s *shard) updateCommitReservation(key content.FileKey, sessionID uint64, commitErr error) {
+	if errors.Is(commitErr, content.ErrFileFrozen) {
+		s.commitReservations.TryReserve(key, sessionID, assumedRoundTripMicroseconds)
+	} else {
+		s.commitReservations.Release(key, sessionID)
 	}
 }
 
 // findFreezeDelay returns nil unless request starts a freeze that must wait for a writer. A session that has a
-// freeze is never delayed, because it could not end that one meanwhile.
+// freeze is never delayed, because it could not end that one meanwhile. Nor is one for which the store cannot tell that at once.
 func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRequest) <-chan struct{} {
 	if !request.Freeze {
 		return nil
@@ -93,7 +90,7 @@ func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRe
 		return nil
 	}
 	var table *wire.LockTable
-	err := s.group.ReadLocal(func(reader kv.Reader) (err error) {
+	err := s.group.TryReadLocal(func(reader kv.Reader) (err error) {
 		table, err = lock.GetTable(reader, key.Encode())
 		return err
 	})

@@ -12,34 +12,91 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
-func (s *Server) handleLookup(ctx context.Context, _ rpc.Peer, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+// maxInlineLookupPages bounds the pages of the map that a lookup reads on an executor.
+const maxInlineLookupPages = 64
+
+// handleLookup needs a task only for records that are not in memory, for blocks, and in a recovered shard.
+func (s *Server) handleLookup(call rpc.Call[wire.LookupResponse], request *wire.LookupRequest) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
-		return nil, err
+		call.Reply(nil, err)
+		return
 	}
-	current, err := target.serveLookup(ctx, request)
-	if err == nil && request.Snapshot == 0 && !request.AllowIncomplete {
-		err = s.checkRecoveredFile(ctx, target, request.Volume, request.File)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+	target.startLookup(request, call, func(current *wire.LookupResponse, err error) {
+		switch {
+		case err != nil:
+			call.Reply(nil, err)
+		case request.Relay != wire.RelayMode_RELAY_BLOCKS && target.getRecoveryNumber() == 0:
+			call.Reply(s.addBlocks(s.lifetime, request, current, false), nil)
+		default:
+			call.RunOnWorker(func(ctx context.Context) (*wire.LookupResponse, error) {
+				if request.Snapshot == 0 && !request.AllowIncomplete {
+					if err := s.checkRecoveredFile(ctx, target, request.Volume, request.File); err != nil {
+						return nil, err
+					}
+				}
+				return s.addBlocks(ctx, request, current, !request.AllowStale && endsBeforeEdge(request.Ranges, current.State)), nil
+			})
+		}
+	})
 }
 
-func (s *shard) serveLookup(ctx context.Context, request *wire.LookupRequest) (response *wire.LookupResponse, err error) {
-	s.group.Prefetch(func(reader kv.Reader) { s.PrefetchLookup(reader, request) })
-	if request.AllowStale {
-		err = s.group.ReadLocal(func(reader kv.Reader) (err error) {
-			response, err = s.Lookup(reader, request)
-			return err
-		})
+// taskRunner runs a function that may block on a goroutine.
+type taskRunner interface{ RunTask(task func()) }
+
+// pendingLookup is a lookup between its arrival and its result.
+type pendingLookup struct {
+	shard   *shard
+	request *wire.LookupRequest
+	tasks   taskRunner
+	done    func(*wire.LookupResponse, error)
+	// isCurrent is set once the local state includes every commit that preceded the request.
+	isCurrent bool
+	response  *wire.LookupResponse
+}
+
+// startLookup does not block, and neither may done.
+func (s *shard) startLookup(request *wire.LookupRequest, tasks taskRunner, done func(*wire.LookupResponse, error)) {
+	if l := (&pendingLookup{shard: s, request: request, tasks: tasks, done: done}); request.AllowStale {
+		l.readLocally()
+	} else {
+		s.group.StartRead(l.handleReadIndex)
 	}
-	// An error is final only if the state is current: a stale one can predate the file.
-	if !request.AllowStale || err != nil {
-		return serveRead(ctx, s, request, s.Lookup)
+}
+
+func (l *pendingLookup) handleReadIndex(err error) {
+	if l.isCurrent = true; err != nil {
+		l.done(nil, err)
+		return
 	}
-	return response, nil
+	l.readLocally()
+}
+
+func (l *pendingLookup) readLocally() {
+	if content.CountPages(l.request.Ranges) <= maxInlineLookupPages {
+		if err := l.shard.group.TryReadLocal(l.readMap); !errors.Is(err, kv.ErrWouldBlock) {
+			l.finish(err)
+			return
+		}
+	}
+	l.tasks.RunTask(func() {
+		l.shard.group.Prefetch(func(reader kv.Reader) { l.shard.PrefetchLookup(reader, l.request) })
+		l.finish(l.shard.group.ReadLocal(l.readMap))
+	})
+}
+
+func (l *pendingLookup) readMap(reader kv.Reader) (err error) {
+	l.response, err = l.shard.Lookup(reader, l.request)
+	return err
+}
+
+// finish takes an error as final only if the state is current: a stale one can predate the file.
+func (l *pendingLookup) finish(err error) {
+	if err != nil && !l.isCurrent {
+		l.shard.group.StartRead(l.handleReadIndex)
+		return
+	}
+	l.done(l.response, err)
 }
 
 func endsBeforeEdge(ranges []*wire.BlockRange, state *wire.FileState) bool {

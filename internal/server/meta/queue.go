@@ -11,53 +11,99 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
 )
 
-func (s *Server) handleSubmit(ctx context.Context, caller rpc.Peer, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
-	target, err := s.parseFileShard(request.Volume, request.File)
-	if err != nil {
-		return nil, err
-	}
-	if err := target.group.AwaitLeader(ctx); err != nil {
-		return nil, err
-	}
-	if request.AttributeVersion != 0 {
-		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
-			return nil, err
-		}
-	}
-	if err := s.awaitShare(ctx, target, request); err != nil {
-		return nil, err
-	}
-	if err := target.recallBeforeSubmit(ctx, request); err != nil {
-		return nil, err
-	}
-	response, err := target.queues.Submit(ctx, request, func() bool {
-		return s.gate.HasAccessChanged(caller, request.Volume, request.Queued.SealedOperation)
-	})
-	if errors.Is(err, errcode.FileDeleted) {
-		// Queues read the local state, which on a new or deposed leader can predate the file.
-		_, err = serveRead(ctx, target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, target.Lookup)
-		return &wire.SubmitResponse{}, err
-	}
-	if grant := response.GetGrant(); grant != nil {
-		lookup := &wire.LookupRequest{Volume: request.Volume, File: request.File, Relay: request.Relay}
-		// The lease is running, and its holder cannot renew it before it has the grant.
-		ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
-		defer cancel()
-		current := s.addBlocks(ctx, lookup, grant.Current, true)
-		return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current, EndedFreezes: grant.EndedFreezes, ModeVersion: grant.ModeVersion}}, nil
-	}
-	return response, err
+// submitCall completes the replies of a file's queue.
+type submitCall struct {
+	rpc.Call[wire.SubmitResponse]
+	server  *Server
+	target  *shard
+	request *wire.SubmitRequest
 }
 
-func (s *Server) handleAwaitBatch(ctx context.Context, _ rpc.Peer, request *wire.AwaitBatchRequest) (*wire.AwaitBatchResponse, error) {
+// handleSubmit needs a task only on a follower, or if the operation must wait before it enters the queue.
+func (s *Server) handleSubmit(call rpc.Call[wire.SubmitResponse], request *wire.SubmitRequest) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
-		return nil, err
+		call.Reply(nil, err)
+		return
 	}
-	if err := target.group.CheckLeader(); err != nil {
-		return nil, err
+	c := &submitCall{Call: call, server: s, target: target, request: request}
+	if _, isLeader := target.group.Leadership(); isLeader && !target.needsRecallBeforeSubmit(request) &&
+		(request.AttributeVersion == 0 || s.features.HasLevelWithoutWaiting(format.FeatureLevel3)) &&
+		target.queues.FindShareWait(request.GetQueued().GetOperation()) == nil {
+		c.enterQueue()
+		return
 	}
-	return target.queues.AwaitBatch(ctx, request)
+	call.RunTask(func() {
+		ctx, cancel := call.NewContext()
+		defer cancel()
+		if err := c.awaitAdmission(ctx); err != nil {
+			call.Reply(nil, err)
+			return
+		}
+		c.enterQueue()
+	})
+}
+
+func (c *submitCall) awaitAdmission(ctx context.Context) error {
+	if err := c.target.group.AwaitLeader(ctx); err != nil {
+		return err
+	}
+	if c.request.AttributeVersion != 0 {
+		if err := c.server.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+			return err
+		}
+	}
+	if err := c.server.awaitShare(ctx, c.target, c.request); err != nil {
+		return err
+	}
+	return c.target.recallBeforeSubmit(ctx, c.request)
+}
+
+func (c *submitCall) enterQueue() {
+	// The entry can outlast the call.
+	gate, caller, request := c.server.gate, c.GetCaller(), c.request
+	c.target.queues.Submit(c, request, func() bool { return gate.HasAccessChanged(caller, request.Volume, request.Queued.SealedOperation) })
+}
+
+// Reply implements combine.Call.
+func (c *submitCall) Reply(response *wire.SubmitResponse, err error) {
+	switch request := c.request; {
+	case errors.Is(err, errcode.FileDeleted):
+		// Queues read the local state, which on a new or deposed leader can predate the file.
+		c.RunOnWorker(func(ctx context.Context) (*wire.SubmitResponse, error) {
+			_, err := serveRead(ctx, c.target, &wire.LookupRequest{Volume: request.Volume, File: request.File}, c.target.Lookup)
+			return &wire.SubmitResponse{}, err
+		})
+	case response.GetGrant() == nil:
+		c.Call.Reply(response, err)
+	case request.Relay != wire.RelayMode_RELAY_BLOCKS:
+		c.Call.Reply(c.addBlocks(c.server.lifetime, response.Grant), nil)
+	default:
+		c.RunOnWorker(func(ctx context.Context) (*wire.SubmitResponse, error) {
+			// The lease is running, and its holder cannot renew it before it has the grant.
+			ctx, cancel := context.WithTimeout(ctx, combine.LeaseTimeout/2)
+			defer cancel()
+			return c.addBlocks(ctx, response.Grant), nil
+		})
+	}
+}
+
+func (c *submitCall) addBlocks(ctx context.Context, grant *wire.Grant) *wire.SubmitResponse {
+	lookup := &wire.LookupRequest{Volume: c.request.Volume, File: c.request.File, Relay: c.request.Relay}
+	current := c.server.addBlocks(ctx, lookup, grant.Current, true)
+	return &wire.SubmitResponse{Grant: &wire.Grant{Lease: grant.Lease, Current: current, EndedFreezes: grant.EndedFreezes, ModeVersion: grant.ModeVersion}}
+}
+
+func (s *Server) handleAwaitBatch(call rpc.Call[wire.AwaitBatchResponse], request *wire.AwaitBatchRequest) {
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err == nil {
+		err = target.group.CheckLeader()
+	}
+	if err != nil {
+		call.Reply(nil, err)
+		return
+	}
+	target.queues.AwaitBatch(call, request)
 }
 
 func (s *Server) handleUpdateLease(_ context.Context, _ rpc.Peer, request *wire.LeaseRequest) (*wire.LeaseResponse, error) {

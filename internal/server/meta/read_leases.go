@@ -86,9 +86,14 @@ func (l *shardLeader) proposeFences(ctx context.Context, changes []*wire.AccessC
 // recallBeforeSubmit recalls the read leases of a file before an operation enters its empty queue. A holder commits its
 // stores into mappings before it releases a lease, and the queue would order that commit after the operation.
 func (s *shard) recallBeforeSubmit(ctx context.Context, request *wire.SubmitRequest) error {
-	key, err := content.NewFileKey(request.Volume, request.File)
-	if err != nil || request.LeaseHolderId == 0 || !s.queues.IsQueueEmpty(key) {
-		return err
+	if !s.needsRecallBeforeSubmit(request) {
+		return nil
 	}
-	return s.leases.RecallOtherHolders(ctx, key.Volume, readlease.Object{File: key.File, IsContents: true}, request.LeaseHolderId)
+	object := readlease.Object{File: format.FileID(request.File), IsContents: true}
+	return s.leases.RecallOtherHolders(ctx, format.VolumeID(request.Volume), object, request.LeaseHolderId)
+}
+
+// needsRecallBeforeSubmit takes a request whose volume and file are valid.
+func (s *shard) needsRecallBeforeSubmit(request *wire.SubmitRequest) bool {
+	return request.LeaseHolderId != 0 && s.queues.IsQueueEmpty(content.FileKey{Volume: format.VolumeID(request.Volume), File: format.FileID(request.File)})
 }

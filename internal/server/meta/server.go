@@ -43,6 +43,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/workers"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -68,6 +69,8 @@ type Server struct {
 	// proxyPool carries forwarded requests, which must not queue in front of Raft messages.
 	proxyPool *rpc.Pool
 	rpcServer *rpc.Server
+	// executors[0] runs Raft.
+	executors []*executor.Executor
 	node      *consensus.Node
 	features  *cluster.FeatureGate
 	gate      *access.Gate
@@ -113,13 +116,14 @@ func Start(config Config) (*Server, error) {
 		config:    config,
 		pool:      rpc.NewPool(config.Network),
 		proxyPool: rpc.NewPool(config.Network),
-		rpcServer: rpc.NewServer(config.Logger),
 		failed:    make(chan error, 1),
 	}
+	s.startExecutors()
 	listener, err := s.openListenerAndNode(s.newNodeConfig(featureLevel))
 	if err != nil {
 		s.pool.Close()
 		s.proxyPool.Close()
+		s.closeExecutors()
 		return nil, err
 	}
 	s.address = listener.Address()
@@ -160,6 +164,7 @@ func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
 		Directory:         config.Directory,
 		Pool:              s.pool,
 		Server:            s.rpcServer,
+		Executor:          s.executors[0],
 		Logger:            config.Logger,
 		WallClock:         config.WallClock,
 		NewStateMachine:   s.newStateMachine,
@@ -283,10 +288,9 @@ func (s *Server) followPlacement(ctx context.Context) {
 // preventDowngrade keeps releases below the cluster's feature level out of this server's Raft groups and
 // its directory. It follows each level, because a cluster can stay below this server's for long.
 func (s *Server) preventDowngrade(ctx context.Context) {
-	gate := cluster.NewFeatureGate(s.node)
 	var level, recordedLevel uint32
 	for range periodic.Ticks(ctx, s.config.PollInterval) {
-		for level < format.CurrentFeatureLevel && gate.HasLevel(level+1) {
+		for level < format.CurrentFeatureLevel && s.features.HasLevel(level+1) {
 			level++
 		}
 		s.node.RequireFeatureLevel(level)
@@ -341,5 +345,6 @@ func (s *Server) Close() error {
 	s.proxyPool.Close()
 	s.commitTasks.Close()
 	s.goroutines.Wait()
+	s.closeExecutors()
 	return err
 }

@@ -57,19 +57,22 @@ func (l *Log) getTailBatch() *batch {
 	l.queue = append(l.queue, b)
 	if b.isSubmitted = l.submitHook == nil; b.isSubmitted {
 		l.batchQueued.Signal()
-	} else {
+	} else if !l.options.IsSubmittedByCaller {
 		l.submitHook.Schedule()
 	}
 	return b
 }
 
-func (l *Log) submitBatches() {
+// Submit starts the write of the appended records.
+func (l *Log) Submit() {
 	l.mutex.Lock()
 	for _, b := range l.queue {
 		b.isSubmitted = true
 	}
-	l.mutex.Unlock()
-	l.batchQueued.Signal()
+	hasBatches := len(l.queue) > 0
+	if l.mutex.Unlock(); hasBatches {
+		l.batchQueued.Signal()
+	}
 }
 
 func (l *Log) queueRecord(done func(Position, error), h header, parts [][]byte) Position {

@@ -40,6 +40,14 @@ func (g *FeatureGate) HasLevel(level uint32) bool {
 	return g.getCachedLevel() >= level
 }
 
+// HasLevelWithoutWaiting is HasLevel for an executor. It reads the replica only from memory.
+func (g *FeatureGate) HasLevelWithoutWaiting(level uint32) bool {
+	if g.getCachedLevel() < level {
+		_ = g.group.TryReadLocal(g.refreshCache) // The server also polls HasLevel.
+	}
+	return g.getCachedLevel() >= level
+}
+
 // RequireLevel is the linearizable form of HasLevel. It fails with UnsupportedVersion.
 func (g *FeatureGate) RequireLevel(ctx context.Context, level uint32) error {
 	if g.HasLevel(level) {

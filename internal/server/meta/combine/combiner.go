@@ -42,15 +42,8 @@ type combiner struct {
 	isDraining         bool
 	termStart, termEnd time.Time
 	batchByteLimit     int64
-	// changed is closed and replaced when the combiner gets a batch or is retired.
-	changed chan struct{}
 	// idleTimer retires the combiner if the queue is empty then.
 	idleTimer *time.Timer
-}
-
-func (c *combiner) notifyWaiters() {
-	close(c.changed)
-	c.changed = make(chan struct{})
 }
 
 func isMuchNearer(roundTrip, otherRoundTrip time.Duration) bool {
@@ -107,7 +100,7 @@ func (q *queue) endCandidacy(hasCommitted bool) {
 	elected := &combiner{
 		id: candidate.request.CandidateId, session: candidate.getSlot().session, roundTrip: candidate.getRoundTrip(),
 		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]bool{}},
-		termStart:     time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes, changed: make(chan struct{}),
+		termStart:     time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes,
 	}
 	elected.idleTimer = time.AfterFunc(progressInterval, func() {
 		q.tryUpdate(func(q *queue) {
@@ -132,7 +125,6 @@ func (q *queue) retireCombiner() {
 		if c.idleTimer.Stop(); c.timer != nil {
 			c.timer.Stop()
 		}
-		c.notifyWaiters()
 		q.combiner = nil
 	}
 }

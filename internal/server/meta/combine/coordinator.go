@@ -44,7 +44,6 @@
 package combine
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -74,6 +73,8 @@ const (
 	maxOperationBytes = 128 << 10
 	// maxQueuedBytes bounds the operations of all of a shard's queues.
 	maxQueuedBytes = 128 << 20
+	// maxInlineBatchOperations is the size of a batch above which its replies would delay the shard's next entry.
+	maxInlineBatchOperations = 64
 	// entryOverheadBytes is the memory that an operation takes beside its payload.
 	entryOverheadBytes = 512
 )
@@ -132,19 +133,23 @@ func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 				e.sendResponse(nil, errQueuePanicked)
 				q.coordinator.queuedBytes.Add(-e.getSize())
 			}
+			q.answerBatchWaiter()
 			q.remove()
 			isCurrent = true
 		}
 	}()
 	change(q)
-	if q.updateUnsealed(); q.isIdle() {
+	q.updateUnsealed()
+	if q.updateBatchWaiter(); q.isIdle() {
 		q.remove()
 	}
 	return true
 }
 
 func (q *queue) remove() {
-	q.isRemoved = true
+	if q.isRemoved = true; q.waiterTimer != nil {
+		q.waiterTimer.Stop()
+	}
 	q.coordinator.mutex.Lock()
 	defer q.coordinator.mutex.Unlock()
 	delete(q.coordinator.queues, q.key)
@@ -155,7 +160,7 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	defer c.mutex.Unlock()
 	q := c.queues[key]
 	if q == nil && create {
-		q = &queue{coordinator: c, key: key, recall: make(chan struct{})}
+		q = &queue{coordinator: c, key: key}
 		c.queues[key] = q
 	}
 	return q
@@ -168,49 +173,22 @@ func (c *Coordinator) IsQueueEmpty(key content.FileKey) bool {
 	return isEmpty
 }
 
-// Submit queues an operation and waits until it has applied or its client holds the lease. A resent
+// Submit queues an operation, and replies to call once it has applied or its client holds the lease. It does not block. A resent
 // request keeps its position in the queue. Once hasAccessChanged, which must not block, reports true, no combiner applies it.
-func (c *Coordinator) Submit(ctx context.Context, request *wire.SubmitRequest, hasAccessChanged func() bool) (*wire.SubmitResponse, error) {
+func (c *Coordinator) Submit(call Call[wire.SubmitResponse], request *wire.SubmitRequest, hasAccessChanged func() bool) {
 	key, err := validateSubmit(request)
+	if err == nil {
+		err = errQueuePanicked // unless addEntry returns
+		c.updateQueue(key, true, func(q *queue) {
+			var e *entry
+			if e, err = q.addEntry(request, hasAccessChanged); err == nil {
+				q.addWaiter(e, call)
+			}
+		})
+	}
 	if err != nil {
-		return nil, err
+		call.Reply(nil, err)
 	}
-	var e *entry
-	var recall chan struct{}
-	err = errQueuePanicked // unless addEntry returns
-	c.updateQueue(key, true, func(q *queue) {
-		e, err = q.addEntry(request, hasAccessChanged)
-		recall = q.recall
-	})
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-e.answered:
-		return e.response, e.err
-	default:
-	}
-
-	timer := time.NewTimer(progressInterval)
-	defer timer.Stop()
-	var observedRecall chan struct{}
-	select {
-	case <-e.answered:
-		return e.response, e.err
-	case <-recall:
-		observedRecall = recall
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	response := &wire.SubmitResponse{}
-	c.updateQueue(key, false, func(q *queue) {
-		if e.waiterCount--; e.isAnswered {
-			response, err = e.response, e.err
-		} else {
-			e.recall, response.InProgress = observedRecall, q.isProgressing()
-		}
-	})
-	return response, err
 }
 
 func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
@@ -242,7 +220,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 			// A client repeats a commit whose reply is slow. The slot table answers it, where a redirection would end the term.
 			admitted = true
 			committed.addConditions(request)
-			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, committed, response, err, reply) }
+			finish = func(response *wire.CommitResponse, err error) { c.finishLease(key, committed, response, err, reply) }
 		case held.allowsCommit(request) && slices.ContainsFunc(held.batch, func(e *entry) bool { return e.hasAccessChanged() }):
 			admitted = false // The combiner releases the lease, and the operations return to their clients.
 		case held.allowsCommit(request):
@@ -250,8 +228,13 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 			held.draftBlockCount = countCommitBlocks(request)
 			held.addConditions(request)
 			q.clearOverdue()
-			// Waking a batch of waiters would delay the shard's apply loop.
-			finish = func(response *wire.CommitResponse, err error) { go c.finishLease(key, held, response, err, reply) }
+			finish = func(response *wire.CommitResponse, err error) {
+				if len(held.batch) > maxInlineBatchOperations {
+					go c.finishLease(key, held, response, err, reply)
+				} else {
+					c.finishLease(key, held, response, err, reply)
+				}
+			}
 		case !admitted || q.conflictsWith(request):
 			q.observeLateRenewal(&wire.LeaseRequest{Lease: request.Lease})
 			admitted = false
@@ -304,32 +287,28 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 	reply(response, err)
 }
 
-// AwaitBatch waits until a combiner has a batch or its term ends, for at most progressInterval.
-func (c *Coordinator) AwaitBatch(ctx context.Context, request *wire.AwaitBatchRequest) (*wire.AwaitBatchResponse, error) {
+// AwaitBatch replies to call once a combiner has a batch or its term ends, or after progressInterval. It does not block.
+func (c *Coordinator) AwaitBatch(call Call[wire.AwaitBatchResponse], request *wire.AwaitBatchRequest) {
 	key, err := content.NewFileKey(request.Volume, request.File)
 	if err != nil {
-		return nil, err
+		call.Reply(nil, err)
+		return
 	}
 	var next *wire.Grant
-	var changed chan struct{}
+	isWaiting := false
 	c.updateQueue(key, false, func(q *queue) {
 		if held := q.lease; held != nil && held.grant.Lease == request.LastLease && !held.isCommitting {
 			q.endLease(held, leaseDeclined)
 		}
 		if next = q.getNextGrant(request.CombinerId, request.LastLease); next != nil && next.Lease == 0 {
-			next, changed = nil, q.combiner.changed
 			q.combiner.idleTimer.Reset(idleTimeout)
+			q.setBatchWaiter(call, request)
+			isWaiting = true
 		}
 	})
-	if changed != nil {
-		select {
-		case <-changed:
-		case <-time.After(progressInterval):
-		case <-ctx.Done():
-		}
-		c.updateQueue(key, false, func(q *queue) { next = q.getNextGrant(request.CombinerId, request.LastLease) })
+	if !isWaiting {
+		call.Reply(&wire.AwaitBatchResponse{Next: next}, nil)
 	}
-	return &wire.AwaitBatchResponse{Next: next}, nil
 }
 
 // UpdateLease renews or releases a lease, and releases or drains a combiner's term. It ignores those that have ended.

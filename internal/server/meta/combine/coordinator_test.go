@@ -49,7 +49,7 @@ func TestRepeatedCommitGetsTheNextBatch(t *testing.T) {
 		granted.combinerID, next = q.combiner.id, granted.grant
 		committed.combinerID = q.combiner.id
 	})
-	replies := make(chan *wire.CommitResponse)
+	replies := make(chan *wire.CommitResponse, 1)
 	finish, admitted := c.Admit(key, request, func(response *wire.CommitResponse, _ error) { replies <- response })
 	require.True(t, admitted)
 	finish(&wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE}, nil)

@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -24,12 +25,13 @@ type entry struct {
 	// isConsumed is set once the sealed operation was in a batch, because a combiner accepts it only once, or if it
 	// came too late for a draining combiner.
 	isConsumed bool
-	// waiterCount is the number of Submit calls that wait for the answer.
-	waiterCount int
-	// recall is the queue's recall channel that ended the last Submit call, if any.
-	recall chan struct{}
+	// waiters are the Submit calls that wait for the answer.
+	waiters []waiter
+	// isArriving is set until the Submit call that is adding the entry has joined waiters.
+	isArriving bool
+	// recallNumber is that of the recall that ended the last Submit call, or 0.
+	recallNumber uint64
 
-	answered   chan struct{}
 	isAnswered bool
 	response   *wire.SubmitResponse
 	err        error
@@ -40,7 +42,7 @@ func (e *entry) getSlot() slotKey {
 }
 
 func newEntry(request *wire.SubmitRequest) *entry {
-	return &entry{request: request, submitTime: time.Now(), isCombiningDisabled: request.CandidateId == 0, waiterCount: 1, answered: make(chan struct{})}
+	return &entry{request: request, submitTime: time.Now(), isCombiningDisabled: request.CandidateId == 0, isArriving: true}
 }
 
 func (e *entry) hasOperation(id *wire.OperationID) bool {
@@ -56,12 +58,18 @@ func (e *entry) getSize() int64 {
 	return int64(len(e.request.Queued.SealedOperation)) + entryOverheadBytes
 }
 
-// isAwaited reports whether a Submit call waits for the answer.
-func (e *entry) isAwaited() bool { return !e.isAnswered && e.waiterCount > 0 }
+// isAwaited reports whether a client waits for the answer.
+func (e *entry) isAwaited() bool {
+	return !e.isAnswered && (e.isArriving || slices.ContainsFunc(e.waiters, waiter.isLive))
+}
 
 func (e *entry) sendResponse(response *wire.SubmitResponse, err error) {
-	if !e.isAnswered {
-		e.isAnswered, e.response, e.err = true, response, err
-		close(e.answered)
+	if e.isAnswered {
+		return
 	}
+	e.isAnswered, e.response, e.err = true, response, err
+	for _, w := range e.waiters {
+		w.call.Reply(response, err)
+	}
+	e.waiters = nil
 }

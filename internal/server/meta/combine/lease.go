@@ -93,7 +93,7 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 		return nil
 	}
 	first := batch[0]
-	if first.isCombiningDisabled && first.waiterCount == 0 {
+	if first.isCombiningDisabled && !first.isAwaited() {
 		q.removeEntry(first, &wire.SubmitResponse{}, nil)
 		return nil
 	}
@@ -125,7 +125,6 @@ func (q *queue) grantLease(reader kv.Reader, batch []*entry) error {
 			granted.attributeVersion = min(version, cmp.Or(granted.attributeVersion, version))
 		}
 	}
-	q.combiner.notifyWaiters()
 	return nil
 }
 
@@ -215,7 +214,7 @@ func (q *queue) shouldYield(l *lease) bool {
 		return false
 	}
 	for _, e := range q.entries {
-		if !e.request.MayYield && e.waiterCount > 0 && time.Since(e.submitTime) >= maxBlockingDuration {
+		if !e.request.MayYield && e.isAwaited() && time.Since(e.submitTime) >= maxBlockingDuration {
 			return true
 		}
 	}

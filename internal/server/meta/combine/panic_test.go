@@ -24,19 +24,17 @@ func TestPanicDiscardsOnlyItsQueue(t *testing.T) {
 		c, file := NewCoordinator(content.Shard{}, panickingReplica{}, slog.New(slog.DiscardHandler)), format.FileID{1}
 		key, request := content.FileKey{Volume: 1, File: file}, newSubmission(1, nil)
 		request.Volume, request.File = 1, file[:]
-		submit := func() {
-			_, err := c.Submit(t.Context(), request, nil)
-			assert.ErrorIs(t, err, errcode.Internal)
-		}
-		submit() // It panics in the request's own goroutine.
+		first, second := &recordedCall[wire.SubmitResponse]{}, &recordedCall[wire.SubmitResponse]{}
+		c.Submit(first, request, nil) // It panics in the request's own call.
+		assert.ErrorIs(t, first.getError(t), errcode.Internal)
 
 		// A direct commit makes the request wait, and the panic happens when that commit ends.
 		finish, admitted := c.Admit(key, &wire.CommitRequest{Edge: &wire.EdgeChange{}}, func(*wire.CommitResponse, error) {})
 		require.True(t, admitted)
-		go submit()
-		synctest.Wait()
+		c.Submit(second, request, nil)
+		require.Zero(t, second.replyCount)
 		finish(nil, nil)
-		synctest.Wait()
+		assert.ErrorIs(t, second.getError(t), errcode.Internal)
 		require.Empty(t, c.queues)
 		require.Zero(t, c.queuedBytes.Load())
 	})

@@ -60,9 +60,14 @@ type queue struct {
 	// lease that was granted before they do would start from a stale state.
 	directCommitCount int
 
-	// recall is closed while isLeaseOverdue is set, which ends the waiting Submit calls.
-	recall         chan struct{}
+	// waiterTimer ends the calls that have waited for progressInterval. It is nil while it is not running.
+	waiterTimer *time.Timer
+	// batchWaiter is the combiner's AwaitBatch call, or nil.
+	batchWaiter *batchWaiter
+
+	// isLeaseOverdue is set during a recall, which ends the waiting Submit calls. recallCount numbers the recalls.
 	isLeaseOverdue bool
+	recallCount    uint64
 	// recallTimer is not nil from a recall until a client has submitted again.
 	recallTimer *time.Timer
 	// expiredLease is the last lease that expired with at least longQueueLength entries, at expiredAt.
@@ -100,7 +105,7 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
 		switch {
 		case old.hasOperation(newID):
-			old.waiterCount++
+			old.isArriving = true
 			q.dispatchBatch()
 			return old, nil
 		case oldID.Sequence > newID.Sequence:

@@ -52,10 +52,9 @@ func TestExpiryExtendsOnlyTheLeasesOfALongQueue(t *testing.T) {
 				last, err = q.addEntry(request, nil)
 				require.NoError(t, err)
 			}
-			q.recall = make(chan struct{})
 			expired := q.startLease(nil)
 			q.recallWaiters()
-			last.recall = q.recall
+			last.recallNumber = q.recallCount
 			q.observeSubmission(last)
 			require.Empty(t, q.entries)
 			require.Equal(t, LeaseTimeout, q.getLeaseTimeout(), "the holder may have crashed")

@@ -34,7 +34,10 @@ func (q *queue) recallWaiters() {
 		return
 	}
 	q.isLeaseOverdue = true
-	close(q.recall)
+	q.recallCount++
+	for _, e := range q.entries {
+		q.endWaits(e, len(e.waiters), q.recallCount)
+	}
 	q.stopRecallTimer()
 	var timer *time.Timer
 	timer = time.AfterFunc(recallTimeout, func() {
@@ -57,7 +60,7 @@ func (q *queue) recallWaiters() {
 func (q *queue) observeSubmission(submitted *entry) {
 	if !q.isLeaseOverdue {
 		q.stopRecallTimer()
-	} else if old := q.entries[submitted.getSlot()]; old != nil && old.recall == q.recall {
+	} else if old := q.entries[submitted.getSlot()]; old != nil && old.recallNumber == q.recallCount {
 		if len(q.entries) >= longQueueLength {
 			q.expiredLease, q.expiredAt = q.lease, time.Now()
 		}
@@ -77,11 +80,7 @@ func (q *queue) observeLateRenewal(request *wire.LeaseRequest) {
 }
 
 // clearOverdue lets Submit calls wait again.
-func (q *queue) clearOverdue() {
-	if q.isLeaseOverdue {
-		q.isLeaseOverdue, q.recall = false, make(chan struct{})
-	}
-}
+func (q *queue) clearOverdue() { q.isLeaseOverdue = false }
 
 func (q *queue) stopRecallTimer() {
 	if q.recallTimer != nil {

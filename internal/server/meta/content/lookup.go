@@ -92,3 +92,11 @@ func (s Shard) FindStoredBlock(reader kv.Reader, key FileKey, first, end uint64)
 	})
 	return end
 }
+
+// CountPages returns an upper bound for the pages of a map that ranges overlap.
+func CountPages(ranges []*wire.BlockRange) (pageCount int) {
+	for _, blocks := range ranges {
+		pageCount += int(blocks.BlockCount/pageBlocks) + 2
+	}
+	return pageCount
+}
