@@ -1,6 +1,9 @@
 package kv
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // maxAttemptOperations bounds the Gets, Sets and Deletes of a TryUpdate, and so its duration.
 const maxAttemptOperations = 2048
@@ -36,8 +39,8 @@ func (s *Store) TryUpdate(appliedIndex, appliedTerm uint64, write func(Writer)) 
 	w.store, w.operationCount = s, 0
 	err := s.runUpdate(position{appliedIndex, appliedTerm}, w, write)
 	if errors.Is(err, ErrWouldBlock) {
-		for index := len(w.undoLog) - 1; index >= 0; index-- {
-			s.active.undoPut(w.undoLog[index])
+		for _, undo := range slices.Backward(w.undoLog) {
+			s.active.undoPut(undo)
 		}
 	}
 	clear(w.undoLog)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +52,9 @@ func TestFailedTryUpdateLeavesStoreUnchanged(t *testing.T) {
 func TestTryViewReadsOnlyMemoryOfUnlockedStore(t *testing.T) {
 	store := openEmptyStore(t)
 	readKey := func(r Reader) error {
-		require.Nil(t, r.Get([]byte("absent")))
+		if value := r.Get([]byte("absent")); value != nil {
+			return fmt.Errorf("the absent key has value %x", value)
+		}
 		return nil
 	}
 	require.ErrorIs(t, store.TryView(readKey), ErrWouldBlock)
