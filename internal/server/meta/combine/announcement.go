@@ -38,6 +38,9 @@ func (q *queue) isExpectingCopies() bool {
 
 // updateUnsealed ends a term that has drained, and answers the entries of q.unsealed that need not wait any longer.
 func (q *queue) updateUnsealed() {
+	if q.isLoading {
+		return // It needs the result of the dispatch.
+	}
 	if q.isCandidateDeferred && !q.isExpectingCopies() {
 		q.waiting, q.isCandidateDeferred = append(q.waiting, q.candidate), false
 		q.dispatchBatch()

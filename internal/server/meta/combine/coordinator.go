@@ -134,6 +134,7 @@ func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 				q.coordinator.queuedBytes.Add(-e.getSize())
 			}
 			q.answerBatchWaiter()
+			q.sendDeferredReplies()
 			q.remove()
 			isCurrent = true
 		}
@@ -205,7 +206,7 @@ func validateSubmit(request *wire.SubmitRequest) (content.FileKey, error) {
 	return key, session.Validate(request.GetQueued().GetOperation())
 }
 
-// CommitReply delivers the result of a commit. It does not block.
+// CommitReply delivers the result of a commit. It must not block, or use the Coordinator.
 type CommitReply = func(*wire.CommitResponse, error)
 
 // Admit decides whether a valid commit may be proposed. If so, the caller passes the proposal's result to
@@ -253,6 +254,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 }
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
+	isDeferred := false
 	c.updateQueue(key, false, func(q *queue) {
 		if q.lease == held && q.observeShareRefusal(held, err) {
 			return // The holder's next commit is redirected to the queue.
@@ -280,11 +282,20 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 		default:
 			q.endLease(held, leaseFailed)
 		}
-		if response != nil {
-			response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
+		if response == nil {
+			return
+		}
+		response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
+		if isDeferred = q.isLoading && response.Next != nil; isDeferred {
+			q.deferredReplies = append(q.deferredReplies, func() {
+				response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
+				reply(response, err)
+			})
 		}
 	})
-	reply(response, err)
+	if !isDeferred {
+		reply(response, err)
+	}
 }
 
 // AwaitBatch replies to call once a combiner has a batch or its term ends, or after progressInterval. It does not block.

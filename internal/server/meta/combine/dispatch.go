@@ -67,8 +67,19 @@ func (q *queue) startLoad(loadCount int) {
 		q.tryUpdate(func(q *queue) {
 			q.isLoading = false
 			q.dispatchAfterLoads(loadCount)
+			if q.updateUnsealed(); !q.isLoading {
+				q.sendDeferredReplies()
+			}
 		})
 	}()
+}
+
+func (q *queue) sendDeferredReplies() {
+	replies := q.deferredReplies
+	q.deferredReplies = nil
+	for _, reply := range replies {
+		reply()
+	}
 }
 
 // newLookup returns the request for the base of a batch. It needs no lock.

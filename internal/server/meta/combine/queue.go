@@ -25,6 +25,8 @@ type queue struct {
 	taken []*entry
 	// isLoading is set while a goroutine waits for the state that dispatchBatch needs.
 	isLoading bool
+	// deferredReplies answer commits after the load, so that they can carry the next batch.
+	deferredReplies []func()
 	// unsealed holds the entries that have no copy for the combiner, until it is announced to them.
 	unsealed []*entry
 	lease    *lease
@@ -78,7 +80,7 @@ type queue struct {
 }
 
 func (q *queue) isIdle() bool {
-	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0 && !q.isInProbePeriod() &&
+	return len(q.entries) == 0 && q.lease == nil && q.combiner == nil && q.directCommitCount == 0 && !q.isLoading && !q.isInProbePeriod() &&
 		time.Since(q.refusedAt) >= maxResubmissionTimeout
 }
 
