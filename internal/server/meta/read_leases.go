@@ -93,7 +93,10 @@ func (s *shard) recallBeforeSubmit(ctx context.Context, request *wire.SubmitRequ
 	return s.leases.RecallOtherHolders(ctx, format.VolumeID(request.Volume), object, request.LeaseHolderId)
 }
 
-// needsRecallBeforeSubmit takes a request whose volume and file are valid.
+// needsRecallBeforeSubmit does not block, so it is also true if the store cannot tell at once. The request's volume and file are valid.
 func (s *shard) needsRecallBeforeSubmit(request *wire.SubmitRequest) bool {
-	return request.LeaseHolderId != 0 && s.queues.IsQueueEmpty(content.FileKey{Volume: format.VolumeID(request.Volume), File: format.FileID(request.File)})
+	key := content.FileKey{Volume: format.VolumeID(request.Volume), File: format.FileID(request.File)}
+	return request.LeaseHolderId != 0 && s.queues.IsQueueEmpty(key) && s.group.TryReadLocal(func(reader kv.Reader) error {
+		return readlease.Check(reader, key.Volume, nil, readlease.Object{File: key.File, IsContents: true})
+	}) != nil
 }
