@@ -53,7 +53,9 @@ func (c Call[Response]) RunTask(task func()) {
 }
 
 // NewContext returns the context of RunOnWorker, for a task.
-func (c Call[Response]) NewContext() (context.Context, context.CancelFunc) { return c.call.newContext() }
+func (c Call[Response]) NewContext() (context.Context, context.CancelFunc) {
+	return c.call.newContext()
+}
 
 // GetCaller returns who made the request, even if a proxy has forwarded it.
 func (c Call[Response]) GetCaller() Peer { return c.call.caller }
