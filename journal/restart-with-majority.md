@@ -26,8 +26,9 @@ All but the last were rejected by reasoning.
 `consensus/continuity.go` states the rule. A leader relays a learner's claim to its quorum before the barrier, which adds one round trip to a rejoin. The counter costs one
 store into a mapped page for each log record.
 
-A resumed server takes no vote floor. With one, a running server that has the longest log but no proof would block every election. A group that is moving does not resume by itself,
-because the quorums of its intermediate configurations are unknown. A forced rejoin revokes the storage servers' values, or the servers that it left out could resume on their own.
+A resumed server takes no vote floor. With one, a running server that has the longest log but no proof would block every election. A group that is moving does not resume,
+because the quorums of its intermediate configurations are unknown. The first version let an attestation cover moves, and lost commits although no disk was restored: a server to
+which the shard moved back had deleted its log, took no floor, and elected a lagging server by that one's obsolete configuration. The model has only one move, so it could not show that. A forced rejoin revokes the storage servers' values, or the servers that it left out could resume on their own.
 
 ## Model checking
 

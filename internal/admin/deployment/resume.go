@@ -87,7 +87,7 @@ func checkLeaders(ctx context.Context, pool *rpc.Pool, running map[string]string
 	for _, name := range slices.Sorted(maps.Keys(running)) {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, running[name], &wire.Empty{})
 		if index := slices.IndexFunc(status.GetGroups(), func(group *wire.RaftGroupStatus) bool { return !group.Absent && group.Leader == "" }); index >= 0 {
-			err = errcode.New(errcode.Unavailable, "group %d has no leader, which needs a majority of its servers on their own disks", index)
+			err = errcode.New(errcode.Unavailable, "group %d has no leader, which needs a majority of its servers on their own disks, and all during a move", index)
 		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("server %s: %w", name, err))

@@ -250,7 +250,7 @@ func (n *Node) rejoinGroups() {
 			case current.isOfNewGroup(g) && g.rejoiner.applySurvey(current) == nil, g.rejoiner.resume(current):
 				err = nil
 			default:
-				err = n.explainMissingProof(err)
+				err = g.explainMissingProof(err)
 			}
 			blocker = cmp.Or(blocker, err)
 		}

@@ -35,14 +35,15 @@ func findResumeTerm(holders []string, responses map[string]*wire.SurveyResponse,
 }
 
 // hasProof reports whether the first and third parts of the proof hold for this replica, or an operator has replaced them.
-// During a move, the quorums at which a later incarnation may have made its claims are unknown.
+// Neither suffices during a move. A replica that the group returns to has deleted its log, so it needs a vote floor, and
+// the quorums at which a later incarnation may have made its claims are unknown.
 func (r *rejoiner) hasProof() bool {
 	g, c := r.group, &r.group.node.continuity
-	if r.isEmpty || !g.replica.isHeld.Load() || g.replica.isRetired {
+	proven, assignment := getAssignment(c.inheritedTopology, g.index), getAssignment(g.node.GetTopology(), g.index)
+	if r.isEmpty || !g.replica.isHeld.Load() || g.replica.isRetired || assignment.GetMoving() {
 		return false
 	}
-	proven, assignment := getAssignment(c.inheritedTopology, g.index), getAssignment(g.node.GetTopology(), g.index)
-	return c.isAttested.Load() || c.isConfirmed.Load() && proven != nil && proven.Version == assignment.GetVersion() && !assignment.GetMoving()
+	return c.isAttested.Load() || c.isConfirmed.Load() && proven != nil && proven.Version == assignment.GetVersion()
 }
 
 // resume reports whether the replica has rejoined through an incomplete survey.
@@ -68,8 +69,11 @@ func (r *rejoiner) resume(s survey) bool {
 }
 
 // explainMissingProof completes the error of an incomplete survey.
-func (n *Node) explainMissingProof(err error) error {
-	if c := &n.continuity; c.isAttested.Load() || c.isConfirmed.Load() {
+func (g *Group) explainMissingProof(err error) error {
+	if getAssignment(g.node.GetTopology(), g.index).GetMoving() {
+		return fmt.Errorf("%w; group %d is moving: start that server, or run 'blindfs cluster force-rejoin' if it is lost", err, g.index)
+	}
+	if c := &g.node.continuity; c.isAttested.Load() || c.isConfirmed.Load() {
 		return fmt.Errorf("%w; no majority is known to have current disks: start that server, or run 'blindfs cluster resume'", err)
 	}
 	return fmt.Errorf("%w; nothing proves that this disk is current: start that server, or run 'blindfs cluster resume'", err)
