@@ -26,6 +26,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
@@ -156,7 +157,7 @@ func startColdShards(b *testing.B, fs vfs.FS, directory string) (shards []*shard
 	require.NoError(b, err)
 	b.Cleanup(func() { assert.NoError(b, node.Close()) })
 	// The change feed has no retention, so that the database consists of maps.
-	server := &Server{config: Config{PollInterval: time.Second, Logger: slog.Default()}}
+	server := &Server{config: Config{PollInterval: time.Second, Logger: slog.Default()}, features: cluster.NewFeatureGate(node)}
 	for index := uint32(1); index <= capacityShardCount; index++ {
 		group := node.Group(index)
 		require.Eventually(b, func() bool { return group.CheckLeader() == nil }, time.Minute, 10*time.Millisecond)
