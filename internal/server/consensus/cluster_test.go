@@ -43,12 +43,12 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	count := getCount(tx)
 	for index, command := range commands {
 		key := binary.BigEndian.AppendUint64([]byte{2}, uint64(count))
+		count++
+		tx.Set([]byte(countKey), binary.AppendUvarint(nil, uint64(count)))
 		m.readAbsentKey(tx, key)
 		tx.Set(key, slices.Clone(command))
-		count++
 		results[index] = count
 	}
-	tx.Set([]byte(countKey), binary.AppendUvarint(nil, uint64(count)))
 }
 
 func (m listMachine) CanApplyInline([]byte) bool { return m.server.applyGate.Load() == nil }

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+const testNetworkDelay = 10 * time.Microsecond
+
+func runWithFastNetwork(t *testing.T, test func(t *testing.T, c *testCluster, leader *Group)) {
+	runCluster(t, clusterOptions{serverCount: 3, segmentBytes: 16 << 20}, func(t *testing.T, c *testCluster) {
+		c.network.SetFaults(simnet.Faults{MinDelay: testNetworkDelay, MaxDelay: testNetworkDelay})
+		c.commit("first")
+		c.waitUntilCaughtUp(c.servers...)
+		test(t, c, c.waitForLeader(c.servers, 0).getGroup(0))
+	})
+}
+
+func (c *testCluster) setSyncDelay(delay time.Duration) {
+	for _, s := range c.servers {
+		s.syncDelay.Store(int64(delay))
+	}
+}
+
+func measureRead(t *testing.T, g *Group) time.Duration {
+	start := time.Now()
+	require.NoError(t, g.Read(t.Context(), func(kv.Reader) error { return nil }))
+	return time.Since(start)
+}
+
+func TestReadsUnderLoadShareTheRoundsOfWrites(t *testing.T) {
+	const syncDelay, requestInterval, requestCount = 500 * time.Microsecond, 25 * time.Microsecond, 1000
+	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
+		c.setSyncDelay(syncDelay)
+		countBatches := func() uint64 {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			return g.reads.readBatchCount
+		}
+		initialCount := countBatches()
+		var requests sync.WaitGroup
+		finishRequest := func(err error) {
+			assert.NoError(t, err)
+			requests.Done()
+		}
+		for range requestCount {
+			requests.Add(2)
+			g.ProposeAsync(make([]byte, 256), func(_ any, err error) { finishRequest(err) })
+			g.StartRead(finishRequest)
+			time.Sleep(requestInterval)
+		}
+		requests.Wait()
+		const syncCount = uint64(requestCount * requestInterval / syncDelay)
+		require.Less(t, countBatches()-initialCount, 3*syncCount)
+	})
+}
+
+func TestWriteDelaysReadsOnlyIfLargeAndOnlyBriefly(t *testing.T) {
+	for commandBytes, maxLatency := range map[int]time.Duration{
+		100:                  2 * testNetworkDelay,
+		minHoldingWriteBytes: 2*maxHoldDuration + 2*testNetworkDelay,
+	} {
+		runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
+			c.setSyncDelay(400 * time.Millisecond)
+			g.ProposeAsync(make([]byte, commandBytes), func(any, error) {})
+			for range 100 {
+				require.LessOrEqual(t, measureRead(t, g), maxLatency, "command of %d bytes", commandBytes)
+			}
+		})
+	}
+}
+
+// The executor abandons each entry at its miss, and the group's goroutine applies it again.
+func TestEntriesWithMissesApplyOnce(t *testing.T) {
+	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
+		expected := append([]string{"first"}, makeCommands(20, 10)...)
+		var resultSum atomic.Int64
+		for index, command := range expected[1:] {
+			for _, s := range c.servers {
+				s.skipsReads.Store(index%2 == 0)
+			}
+			g.ProposeAsync([]byte(command), func(result any, _ error) { resultSum.Add(int64(result.(int))) })
+			time.Sleep(3 * deferralInterval)
+			synctest.Wait()
+		}
+		require.EqualValues(t, len(expected)*(len(expected)+1)/2-1, resultSum.Load())
+		c.requireList(c.servers, expected...)
+	})
+}
