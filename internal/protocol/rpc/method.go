@@ -56,6 +56,9 @@ func (m *Method[Request, Response]) IsMutation() bool { return m.isMutation }
 // Name returns the name that the method was declared with.
 func (m *Method[Request, Response]) Name() string { return m.name }
 
+// ServerRole returns the role of the servers that handle the method.
+func (m *Method[Request, Response]) ServerRole() Role { return m.serverRole }
+
 // Call sends request to the server at address and waits for the response. The server receives the
 // deadline of ctx. If ctx ends first, the error is Unavailable and wraps ctx.Err().
 func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, address string, request *Request) (*Response, error) {

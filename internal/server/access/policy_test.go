@@ -86,8 +86,10 @@ func newSessionProbe[Request, Response any](method *rpc.Method[Request, Response
 		ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
 		defer cancel()
 		request := build(&wire.OperationID{Session: session, Sequence: 1})
-		if _, err = metaclient.Call(ctx, c.meta, format.ClusterGroup, method, request); errors.Is(err, rpc.ErrRefused) {
-			_, err = method.Call(ctx, c.pool, c.cluster.Storage[0].GetAddress(), request) // It is a method of storage servers.
+		if method.ServerRole() == rpc.RoleStorage {
+			_, err = method.Call(ctx, c.pool, c.cluster.Storage[0].GetAddress(), request)
+		} else {
+			_, err = metaclient.Call(ctx, c.meta, format.ClusterGroup, method, request)
 		}
 		return err
 	}}
