@@ -92,7 +92,7 @@ func (c *Call) Run(ctx context.Context, pool *rpc.Pool, policy Policy) error {
 			c.WakeAt(expiryTime)
 		}
 		if isFirstStep && c.AttemptCount > 0 && c.WakeTime.Sub(c.Now) > peer.MaxFirstEventDelay {
-			c.WakeTime = time.Time{} // The connection's own timer causes an earlier step.
+			c.WakeTime = time.Time{} // The pool's own timer causes an earlier step.
 		}
 		waiter.Wait(ctx, c.WakeTime)
 	}

@@ -77,7 +77,6 @@ type clientConn struct {
 	mutex           sync.Mutex
 	conn            Conn
 	batch           requestBatch
-	tickTimer       *time.Timer
 	isTickScheduled bool
 	calls           callTable
 }
@@ -216,9 +215,6 @@ func (c *clientConn) fail(err error) {
 		c.calls.removeCall(callID)
 	}
 	c.batch.reset()
-	if c.tickTimer != nil {
-		c.tickTimer.Stop()
-	}
 	c.mutex.Unlock()
 
 	c.sender.close()

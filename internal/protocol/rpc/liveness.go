@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
@@ -8,7 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/peer"
 )
 
-// This file connects a clientConn to its peer.Monitor. One timer per connection drives the Monitor and also
+// This file connects a clientConn to its peer.Monitor. One timer per pool drives the Monitors and also
 // expires calls, so a call needs no timer of its own.
 
 func (c *clientConn) getStatus() ServerStatus { return c.monitor.GetStatus() }
@@ -24,15 +25,50 @@ func (c *clientConn) sendPing() {
 	}
 }
 
-func (c *clientConn) scheduleTickLocked() {
-	switch {
-	case c.isTickScheduled || c.failure.Load() != nil:
-	case c.tickTimer == nil:
-		c.tickTimer = time.AfterFunc(timing.Tick, c.runTick)
+// connTicker ticks those connections of a pool that have asked for it, in one wakeup.
+type connTicker struct {
+	mutex sync.Mutex
+	// timer is running while due is not empty.
+	timer *time.Timer
+	due   []*clientConn
+}
+
+func (t *connTicker) addConn(c *clientConn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch t.due = append(t.due, c); {
+	case len(t.due) > 1:
+	case t.timer == nil:
+		t.timer = time.AfterFunc(timing.Tick, t.runTicks)
 	default:
-		c.tickTimer.Reset(timing.Tick)
+		t.timer.Reset(timing.Tick)
 	}
-	c.isTickScheduled = true
+}
+
+func (t *connTicker) runTicks() {
+	t.mutex.Lock()
+	due := t.due
+	t.due = make([]*clientConn, 0, len(due))
+	t.mutex.Unlock()
+	for _, c := range due {
+		c.runTick()
+	}
+}
+
+// stop follows the failure of all connections.
+func (t *connTicker) stop() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.due = nil; t.timer != nil {
+		t.timer.Stop()
+	}
+}
+
+func (c *clientConn) scheduleTickLocked() {
+	if !c.isTickScheduled && c.failure.Load() == nil {
+		c.isTickScheduled = true
+		c.pool.ticker.addConn(c)
+	}
 }
 
 func (c *clientConn) runTick() {

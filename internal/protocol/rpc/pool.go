@@ -26,6 +26,7 @@ type Pool struct {
 	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
 	link        peer.Link
+	ticker      connTicker
 	waiters     waiterStack
 	windows     [Download + 1]window
 
@@ -82,6 +83,7 @@ func (p *Pool) Close() {
 	}
 	p.cancel()
 	p.waiters.close()
+	p.ticker.stop()
 	p.goroutines.Wait()
 }
 
