@@ -68,7 +68,7 @@ func (f *file) sendCommit(ctx context.Context, op *session.Operation, request *w
 	if err := op.MarkSent(ctx); err != nil {
 		return nil, err
 	}
-	finishCommit := f.store.getOwnChanges(f.ID).beginCommit(request)
+	finishCommit := f.getOwnChanges().beginCommit(request)
 	reply, err := f.callCommit(ctx, request)
 	finishCommit(reply)
 

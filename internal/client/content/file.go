@@ -56,6 +56,9 @@ type file struct {
 	stalledTransfer atomic.Pointer[blockTransfer]
 	// noSpaceTime is when a write last failed with NoSpace, or nil.
 	noSpaceTime atomic.Pointer[time.Time]
+
+	ownCommitsHint fileHint[ownCommitKey, ownCommits]
+	ownChangesHint fileHint[ownCommitKey, ownChanges]
 }
 
 func (f *file) getBlockKey(index uint64) blockKey {

@@ -41,13 +41,11 @@ type ownChanges struct {
 }
 
 func (s *Store) getOwnChanges(id format.FileID) *ownChanges {
-	key := ownCommitKey{s.volume.ID, id}
-	if changes, ok := s.engine.ownChanges.Get(key); ok {
-		return changes
-	}
-	added := &ownChanges{}
-	previous, _, _ := s.engine.ownChanges.PeekOrAdd(key, added)
-	return cmp.Or(previous, added)
+	return s.engine.ownChanges.getValue(ownCommitKey{s.volume.ID, id}, nil, func(*ownChanges) {})
+}
+
+func (f *file) getOwnChanges() *ownChanges {
+	return f.engine.ownChanges.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownChangesHint, func(*ownChanges) {})
 }
 
 // beginCommit precedes a commit. The returned function takes its reply, which may be nil.

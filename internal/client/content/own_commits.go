@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -16,7 +14,7 @@ import (
 const (
 	// maxOwnGenerations is the limit for one file. An exchange names two.
 	maxOwnGenerations = format.MaxRequiredGenerations / 2
-	// maxOwnCommitFiles bounds the records of a client, at about 200 bytes each.
+	// maxOwnCommitFiles bounds the records of a client, at about 250 bytes each.
 	maxOwnCommitFiles = 1 << 17
 )
 
@@ -25,12 +23,21 @@ type ownCommitKey struct {
 	file   format.FileID
 }
 
-// ownCommits records the acknowledged commits to the files that a client has written most recently.
+// ownCommits records the acknowledged commits to one file.
 type ownCommits struct {
-	// mutex makes an update atomic. A stored slice never changes.
 	mutex sync.Mutex
 	// generations has the highest generation between each two recoveries. A file that includes it includes the lower ones.
-	generations *lru.Cache[ownCommitKey, []uint64]
+	generations []uint64
+}
+
+// appendGenerations appends nothing for a nil record.
+func (c *ownCommits) appendGenerations(generations []uint64) []uint64 {
+	if c == nil {
+		return generations
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return append(generations, c.generations...)
 }
 
 // supersedesEarlierCommits reports whether request truncates into the first block. To distinguish length 0 would reveal it.
@@ -41,7 +48,7 @@ func supersedesEarlierCommits(request *wire.CommitRequest) bool {
 // requireOwnCommit makes request fail with DataMissing if a recovery has lost the earliest recorded commit. It keeps a
 // required generation from before an earlier recovery, which the recorded one does not imply.
 func (f *file) requireOwnCommit(request *wire.CommitRequest) {
-	recorded, _ := f.engine.ownCommits.generations.Peek(ownCommitKey{f.Volume.ID, f.ID})
+	recorded := f.engine.ownCommits.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownCommitsHint, nil).appendGenerations(make([]uint64, 0, 2))
 	if len(recorded) == 0 || supersedesEarlierCommits(request) {
 		return
 	}
@@ -55,25 +62,23 @@ func (f *file) recordOwnCommit(request *wire.CommitRequest, generation uint64) {
 	if request.Create {
 		return
 	}
-	commits, key := &f.engine.ownCommits, ownCommitKey{f.Volume.ID, f.ID}
+	commits := f.engine.ownCommits.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownCommitsHint, func(*ownCommits) {})
 	commits.mutex.Lock()
 	defer commits.mutex.Unlock()
-	recorded, _ := commits.generations.Peek(key)
-	kept := slices.DeleteFunc(slices.Clone(recorded), func(other uint64) bool {
+	kept := slices.DeleteFunc(commits.generations, func(other uint64) bool {
 		return other <= generation && (supersedesEarlierCommits(request) || other == request.RequiredGeneration || !format.IsRecoveryBetweenGenerations(other, generation))
 	})
 	// Replies to concurrent commits arrive in any order.
 	if !slices.ContainsFunc(kept, func(other uint64) bool { return !format.IsRecoveryBetweenGenerations(other, generation) }) {
 		kept = append(kept, generation)
 	}
-	commits.generations.Add(key, kept[max(0, len(kept)-maxOwnGenerations):])
+	commits.generations = kept[max(0, len(kept)-maxOwnGenerations):]
 }
 
 // RequireOwnCommits makes a link or rename fail with DataMissing if a recovery has lost a recorded commit to one of ids.
 func (s *Store) RequireOwnCommits(request *wire.ChangeNamespaceRequest, ids ...format.FileID) {
 	for _, id := range ids {
-		generations, _ := s.engine.ownCommits.generations.Get(ownCommitKey{s.volume.ID, id})
-		for _, generation := range generations {
+		for _, generation := range s.engine.ownCommits.getValue(ownCommitKey{s.volume.ID, id}, nil, nil).appendGenerations(nil) {
 			request.RequiredGenerations = append(request.RequiredGenerations, &wire.RequiredGeneration{File: id[:], Generation: generation})
 		}
 	}

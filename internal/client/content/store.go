@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -19,11 +17,12 @@ type Engine struct {
 	client                            *session.Client
 	defragmentDelay, distantRoundTrip time.Duration
 
-	blocks     *blockCache
-	maps       *mapCache
-	merges     mergeQueue
-	ownCommits ownCommits
-	ownChanges *lru.Cache[ownCommitKey, *ownChanges]
+	blocks *blockCache
+	maps   *mapCache
+	merges mergeQueue
+	// ownCommits records the acknowledged commits to the files that the client has written most recently.
+	ownCommits *fileCache[ownCommitKey, ownCommits]
+	ownChanges *fileCache[ownCommitKey, ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }
@@ -38,8 +37,8 @@ func NewEngine(client *session.Client) *Engine {
 		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
 		blocks:           newBlockCache(cacheBytes),
 		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
-		ownChanges:       session.NewCache[ownCommitKey, *ownChanges](session.MaxCachedFiles),
-		ownCommits:       ownCommits{generations: session.NewCache[ownCommitKey, []uint64](maxOwnCommitFiles)},
+		ownChanges:       newFileCache[ownCommitKey, ownChanges](session.MaxCachedFiles),
+		ownCommits:       newFileCache[ownCommitKey, ownCommits](maxOwnCommitFiles),
 	}
 }
 
@@ -47,6 +46,8 @@ func NewEngine(client *session.Client) *Engine {
 type Store struct {
 	*storeState
 	checks mutationChecks
+	// fileHint is nil unless the handle is for one file.
+	fileHint *fileHint[format.FileID, file]
 }
 
 // mutationChecks is what a transaction takes from its Store.
@@ -67,13 +68,13 @@ type storeState struct {
 	engine *Engine
 	volume *session.Volume
 	leases *readlease.Cache
-	files  *lru.Cache[format.FileID, *file]
+	files  *fileCache[format.FileID, file]
 }
 
 // NewStore returns the Store of volume, which must belong to the client of engine.
 func NewStore(engine *Engine, volume *session.Volume, leases *readlease.Cache, guard session.Guard) *Store {
-	state := &storeState{engine: engine, volume: volume, leases: leases, files: session.NewCache[format.FileID, *file](session.MaxCachedFiles)}
-	state.root = &Store{state, mutationChecks{guard: guard}}
+	state := &storeState{engine: engine, volume: volume, leases: leases, files: newFileCache[format.FileID, file](session.MaxCachedFiles)}
+	state.root = &Store{storeState: state, checks: mutationChecks{guard: guard}}
 	return state.root
 }
 
@@ -90,7 +91,7 @@ func (s *Store) ReplaceGuard(guard session.Guard) *Store {
 func (s *Store) RequireOfContents(history *WriteHistory, resolveName NameResolver) *Store {
 	derived := *s
 	if history != nil {
-		derived.checks.history = history
+		derived.checks.history, derived.fileHint = history, new(fileHint[format.FileID, file])
 	}
 	if resolveName != nil {
 		derived.checks.resolveName = resolveName
@@ -99,18 +100,13 @@ func (s *Store) RequireOfContents(history *WriteHistory, resolveName NameResolve
 }
 
 func (s *Store) getFile(id format.FileID) *file {
-	f, ok := s.files.Get(id)
-	if !ok {
-		f = &file{File: s.volume.GetFile(id), store: s.root, engine: s.engine}
-		s.files.Add(id, f)
-	}
-	return f
+	return s.files.getValue(id, s.fileHint, func(f *file) { f.File, f.store, f.engine = s.volume.GetFile(id), s.root, s.engine })
 }
 
 // TrimCaches frees all but the most used blocks and files, for a client that has become idle.
 func (s *Store) TrimCaches() {
 	s.engine.blocks.trim(session.IdleCacheEntries)
 	s.engine.maps.trim(session.IdleCacheEntries * regionBytes)
-	session.TrimCache(s.files)
+	s.files.trim(session.IdleCacheEntries)
 	s.volume.TrimFiles()
 }
