@@ -10,6 +10,6 @@
 // response may still be behind other bytes. Once it is answered, the server holds the request, and the delay counts
 // toward the timeout, even if the server goes on acknowledging bytes and answering pings, as one with a hung disk does.
 //
-// A silent server is unresponsive after 0.6 s and loses its connection after 3 s: after 10 s during a slow transfer,
+// A silent server is unresponsive after 0.5 to 0.6 s and loses its connection after 3 s: after 10 s during a slow transfer,
 // and after 60 s while its kernel acknowledges the pings. Distance and queueing delay extend all of these.
 package peer
