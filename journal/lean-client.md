@@ -37,7 +37,7 @@ past the end of a file wait for storage servers.
 
 ## Result
 
-RESULT
+First group, 3 alternating runs of 7 s on 32 idle vCPUs, with a CPU profile: 617 / 566 / 587 µs before, and 516 / 476 / 410 after.
 
 ## Not kept
 
