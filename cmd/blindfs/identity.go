@@ -18,7 +18,7 @@ func newJoinCommand(app *application) *cobra.Command {
 		Use:   "join [--config FILE] < INVITATION",
 		Short: "Redeem an invitation, and print this device's fingerprint",
 		Long: `Join creates an identity, writes the configuration, and prints the fingerprint that the administrator
-needs for 'member approve'. With an existing configuration, its identity joins one more volume.`,
+needs for 'person approve' or 'member approve'. With an existing configuration, its identity joins one more volume.`,
 		Example: "  blindfs join --device laptop --passphrase < invitation.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -40,8 +40,11 @@ needs for 'member approve'. With an existing configuration, its identity joins o
 			identity, err := config.Join(command.Context(), path, invitation, options)
 			if err == nil {
 				app.recordEffect()
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Joined volume %q as %q. To be approved, give the administrator this fingerprint:\n%v\n",
-					invitation.VolumeName, invitation.MemberName, identity.Fingerprint())
+				target := fmt.Sprintf("volume %q", invitation.VolumeName)
+				if invitation.VolumeId == 0 {
+					target = "the organization"
+				}
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Joined %s as %q. To be approved, give the inviter this fingerprint:\n%v\n", target, invitation.MemberName, identity.Fingerprint())
 			}
 			return err
 		},

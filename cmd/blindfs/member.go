@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (
@@ -20,11 +22,34 @@ const (
 
 func newMemberCommand(app *application) *cobra.Command {
 	return newParentCommand("member", "Give people access to a volume, and take it away",
-		newInviteCommand(app), newApproveCommand(app), newRevokeCommand(app), newSetRoleCommand(app), newMemberListCommand(app))
+		newInviteCommand(app), newApproveCommand(app), newGrantCommand(app), newRevokeCommand(app), newDenyCommand(app), newAllowCommand(app), newSetRoleCommand(app), newMemberListCommand(app))
 }
 
 func addVolumeFlag(command *cobra.Command, volume *string) {
 	command.Flags().StringVar(volume, "volume", "", "`name` of the volume")
+}
+
+func addLifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
+	command.Flags().DurationVar(lifetime, "expires", defaultInvitationLifetime, "time within which the device must join and be approved")
+}
+
+func (app *application) printInvitation(command *cobra.Command, lifetime time.Duration, invite func() (*wire.InvitationSecret, error)) error {
+	if lifetime < time.Second || lifetime > maxInvitationLifetime {
+		return errcode.New(errcode.InvalidArgument, "--expires is %v, expected 1s to %v", lifetime, maxInvitationLifetime)
+	}
+	file, err := app.loadConfig()
+	if err != nil {
+		return err
+	}
+	secret, err := invite()
+	if err != nil {
+		return err
+	}
+	text, err := file.FormatInvitation(secret)
+	if err == nil {
+		_, err = fmt.Fprintln(command.OutOrStdout(), text)
+	}
+	return err
 }
 
 func newInviteCommand(app *application) *cobra.Command {
@@ -42,27 +67,14 @@ access begins with 'member approve'. Invite the same NAME again for each further
 			if err != nil {
 				return err
 			}
-			if lifetime < time.Second || lifetime > maxInvitationLifetime {
-				return errcode.New(errcode.InvalidArgument, "--expires is %v, expected 1s to %v", lifetime, maxInvitationLifetime)
-			}
-			file, err := app.loadConfig()
-			if err != nil {
-				return err
-			}
-			secret, err := c.Invite(command.Context(), volume, arguments[0], role, lifetime)
-			if err != nil {
-				return err
-			}
-			text, err := file.FormatInvitation(secret)
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), text)
-			}
-			return err
+			return app.printInvitation(command, lifetime, func() (*wire.InvitationSecret, error) {
+				return c.Invite(command.Context(), volume, arguments[0], role, lifetime)
+			})
 		}),
 	}
 	addVolumeFlag(command, &volume)
 	command.Flags().StringVar(&roleName, "role", "", "reader, writer or admin")
-	command.Flags().DurationVar(&lifetime, "expires", defaultInvitationLifetime, "time within which the device must join and be approved")
+	addLifetimeFlag(command, &lifetime)
 	requireFlags(command, "volume", "role")
 	return command
 }
@@ -109,7 +121,8 @@ func newRevokeCommand(app *application) *cobra.Command {
 		Use:   "revoke NAME --volume V [--device D]",
 		Short: "End the access of a member or of one device, and start a new key epoch",
 		Long: `Revoke returns once every server refuses the member, and accepts new data only under a key that the
-member never had. Data written earlier stays under the old keys until 'volume rekey'.`,
+member never had. Data written earlier stays under the old keys until 'volume rekey'. NAME can be
+group:G.`,
 		Example: "  blindfs member revoke alice --volume legal\n  blindfs member revoke bob --device laptop --all-volumes",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
@@ -177,10 +190,17 @@ func formatDeviceState(device keyring.Device) string {
 	return "approved"
 }
 
-func newMemberRows(devices []keyring.Device, applicants []keyring.Applicant) []memberRow {
+func newMemberRows(devices []keyring.Device, applicants []keyring.Applicant, deniedNames []string) []memberRow {
 	var rows []memberRow
 	for _, d := range devices {
-		rows = append(rows, memberRow{Name: d.MemberName, Device: d.Name, Role: chain.FormatRole(d.Role), State: formatDeviceState(d), Fingerprint: d.Fingerprint().String()})
+		row := memberRow{Name: d.MemberName, Device: d.Name, Role: chain.FormatRole(d.Role), State: formatDeviceState(d)}
+		if !d.IsGroup {
+			row.Fingerprint = d.Fingerprint().String()
+		}
+		rows = append(rows, row)
+	}
+	for _, name := range deniedNames {
+		rows = append(rows, memberRow{Name: name, Role: chain.FormatRole(wire.Role_NONE), State: "denied"})
 	}
 	for _, a := range applicants {
 		row := memberRow{Name: a.MemberName, Device: a.Name, Role: chain.FormatRole(a.Role), State: "invited", Expiry: a.Expiry.UTC()}
@@ -193,12 +213,24 @@ func newMemberRows(devices []keyring.Device, applicants []keyring.Applicant) []m
 	return rows
 }
 
+func printMemberRows(output io.Writer, rows []memberRow, asJSON bool) error {
+	if asJSON {
+		return printJSON(output, rows)
+	}
+	table := newTable(output)
+	fmt.Fprintln(table, "NAME\tDEVICE\tROLE\tSTATE\tFINGERPRINT")
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", escapeText(row.Name), escapeText(cmp.Or(row.Device, "-")), row.Role, row.State, cmp.Or(row.Fingerprint, "-"))
+	}
+	return table.Flush()
+}
+
 func newMemberListCommand(app *application) *cobra.Command {
 	var volume string
 	var asJSON bool
 	command := &cobra.Command{
 		Use:     "list [--volume V] [--json]",
-		Short:   "Print the devices and open invitations of a volume, verified against its keyring",
+		Short:   "Print the devices, groups, walls and open invitations of a volume, verified against its keyring",
 		Example: "  blindfs member list --volume legal",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
@@ -206,16 +238,11 @@ func newMemberListCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := newMemberRows(devices, applicants)
-			if asJSON {
-				return printJSON(command.OutOrStdout(), rows)
+			deniedNames, err := c.ListDeniedNames(command.Context(), cmp.Or(volume, c.defaultVolume))
+			if err != nil {
+				return err
 			}
-			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "NAME\tDEVICE\tROLE\tSTATE\tFINGERPRINT")
-			for _, row := range rows {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", escapeText(row.Name), escapeText(cmp.Or(row.Device, "-")), row.Role, row.State, cmp.Or(row.Fingerprint, "-"))
-			}
-			return table.Flush()
+			return printMemberRows(command.OutOrStdout(), newMemberRows(devices, applicants, deniedNames), asJSON)
 		}),
 	}
 	addVolumeFlag(command, &volume)

@@ -62,7 +62,7 @@ interrupted, run it again.`,
 			err = c.VisitStoredVolumes(command.Context(), func(volume *wire.Volume) error {
 				if err := c.AddDevices(command.Context(), volume.Name, device); err != nil {
 					failures = append(failures, err)
-				} else {
+				} else if len(volume.GroupKey) == 0 {
 					recoveredCount++
 				}
 				return command.Context().Err()

@@ -60,7 +60,6 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 			if err := c.DeleteVolume(command.Context(), arguments[0]); err != nil {
 				return err
 			}
-			// Below feature level 3, the servers purge a volume without snapshots at once.
 			if volume, err := c.GetDeletedVolume(command.Context(), arguments[0]); err == nil {
 				fmt.Fprintln(command.ErrOrStderr(), describeDeletion(volume))
 			}

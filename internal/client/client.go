@@ -48,3 +48,11 @@ func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) 
 	defer cancel()
 	return c.Meta().RefreshCluster(ctx)
 }
+
+// CreateVolume creates an empty volume with new keys, on the authority of this device or else of one of its groups.
+func (c *Client) CreateVolume(ctx context.Context, name string) error {
+	if config := c.Config(); config.Identity != nil && len(config.Trust.CreatorApproval) == 0 {
+		return c.CreateVolumeAsPerson(ctx, name)
+	}
+	return c.Client.CreateVolume(ctx, name)
+}

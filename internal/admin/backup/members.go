@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -39,7 +41,7 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 		}
 		request.PageToken = page.NextPageToken
 	}
-	if err := review(approvals); err != nil {
+	if err := cmp.Or(checkGroupsConfirmed(ctx, c, approvals), review(approvals)); err != nil {
 		return err
 	}
 	confirmation := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: volume.Id}, Confirm: true, HandlesPrivateEpoch: true}
@@ -48,6 +50,23 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	}
 	if err := replaceRetiredKey(ctx, c, name); err != nil {
 		return fmt.Errorf("%w: %w", ErrEpochNotStarted, err)
+	}
+	return nil
+}
+
+// checkGroupsConfirmed fails for a suspended group, whose people would get no key in the next epoch.
+func checkGroupsConfirmed(ctx context.Context, c *client.Client, approvals []*wire.Approval) error {
+	for _, approval := range approvals {
+		if !approval.IsGroup {
+			continue
+		}
+		group, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: approval.MemberName, AfterEpoch: math.MaxUint32})
+		if err != nil && !errors.Is(err, errcode.NotFound) {
+			return err
+		}
+		if group.GetIsSuspended() {
+			return errcode.New(errcode.InvalidArgument, "the volume's member %q is not confirmed; first run 'blindfs backup confirm' for it", approval.MemberName)
+		}
 	}
 	return nil
 }

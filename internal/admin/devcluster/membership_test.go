@@ -24,36 +24,38 @@ import (
 )
 
 var (
-	memberCount = flag.Int("members", 30_000, "number of members in the volume of BenchmarkMembership")
-	volumeCount = flag.Int("volumes", 100_000, "number of volumes in BenchmarkMembership")
+	memberCount = flag.Int("members", 30_000, "number of members or people in the benchmarks")
+	volumeCount = flag.Int("volumes", 100_000, "number of volumes in the benchmarks")
 )
+
+func measure(name string, count int, run func(index int)) {
+	durations := make([]time.Duration, count)
+	for index := range count {
+		start := time.Now()
+		run(index)
+		durations[index] = time.Since(start)
+	}
+	slices.Sort(durations)
+	fmt.Printf("%s: %d runs, median %v, maximum %v\n", name, count, durations[count/2], durations[count-1])
+}
+
+func runParallel(b *testing.B, count int, run func(index int) error) {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for index := range count {
+		group.Go(func() error { return run(index) })
+	}
+	require.NoError(b, group.Wait())
+}
 
 // BenchmarkMembership logs the time to open a volume and to revoke or disable a member, on real processes.
 func BenchmarkMembership(b *testing.B) {
 	const volume, sampleCount = config.DefaultVolume, 50
 	ctx, cluster := b.Context(), devclustertest.Start(b, devcluster.Options{})
 	administrator := devclustertest.Dial(b, cluster)
-	measure := func(name string, count int, run func(index int)) {
-		durations := make([]time.Duration, count)
-		for index := range count {
-			start := time.Now()
-			run(index)
-			durations[index] = time.Since(start)
-		}
-		slices.Sort(durations)
-		fmt.Printf("%s: %d runs, median %v, maximum %v\n", name, count, durations[count/2], durations[count-1])
-	}
-	runParallel := func(count int, run func(index int) error) {
-		var group errgroup.Group
-		group.SetLimit(32)
-		for index := range count {
-			group.Go(func() error { return run(index) })
-		}
-		require.NoError(b, group.Wait())
-	}
 
 	devices := make([]keyring.Device, *memberCount)
-	runParallel(len(devices), func(index int) error {
+	runParallel(b, len(devices), func(index int) error {
 		identity, err := keyring.GenerateIdentity()
 		if err == nil {
 			devices[index] = keyring.NewDevice(fmt.Sprint("member-", index), wire.Role_WRITER, identity)
@@ -62,7 +64,7 @@ func BenchmarkMembership(b *testing.B) {
 	})
 	measure("add all members", 1, func(int) { require.NoError(b, administrator.AddDevices(ctx, volume, devices...)) })
 	measure("create all volumes", 1, func(int) {
-		runParallel(*volumeCount, func(index int) error { return administrator.CreateVolume(ctx, fmt.Sprint("matter-", index)) })
+		runParallel(b, *volumeCount, func(index int) error { return administrator.CreateVolume(ctx, fmt.Sprint("matter-", index)) })
 	})
 
 	administratorFile, err := config.Load(cluster.ConfigPath())

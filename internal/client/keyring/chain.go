@@ -123,6 +123,11 @@ func verifyChain(name string, volume *wire.Volume, root VerifyingKey) (*verified
 			return nil, newSignatureError(record.Epoch, root)
 		}
 	}
+	if chain.IsGroupName(name) {
+		if err := verifyGroupChain(c); err != nil {
+			return nil, err
+		}
+	}
 	return c, signers.delegate(volume.Delegations, volume.Id, volume.KeyEpoch)
 }
 

@@ -45,9 +45,12 @@ func unwrapKey(grant []byte, epoch uint32, identity *Identity) (key seal.Key, er
 	return key, nil
 }
 
-// IsGrantOf reports whether identity can decrypt grant to the key of record.
-func IsGrantOf(record *wire.KeyringRecord, grant []byte, identity *Identity) bool {
+// IsGrantOf reports whether identity, or else group unless it is nil, can decrypt grant to the key of record.
+func IsGrantOf(record *wire.KeyringRecord, grant []byte, identity *Identity, group *Keyring) bool {
 	key, err := unwrapKey(grant, record.Epoch, identity)
+	if err != nil && group != nil {
+		key, err = group.unwrapGroupGrant(grant)
+	}
 	return err == nil && bytes.Equal(computeCommitment(key), record.KeyCommitment)
 }
 

@@ -27,6 +27,9 @@ func getHeadPath(directory string, volume uint64) string {
 // StoreInvitedHead stores the inviter's head of the volume in directory, unless it has a later one. A
 // server then cannot show the new member a keyring from before the invitation.
 func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error {
+	if invitation.VolumeId == 0 {
+		return nil // It is a person's.
+	}
 	trust := Trust{Root: VerifyingKey(invitation.RootKey), HeadDirectory: directory}
 	if err := trust.bindName(invitation.VolumeName, binding{invitation.VolumeId, invitation.CreationUnixNanoseconds}); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base32"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -31,27 +32,32 @@ func (k *Keyring) Invite(memberName string, role wire.Role, expiry time.Time) (*
 	if err := k.CheckAdministrator(); err != nil {
 		return nil, nil, err
 	}
+	if slices.Contains(k.DeniedNames(), memberName) || chain.IsGroupName(k.volume.Name) {
+		return nil, nil, errcode.New(errcode.PermissionDenied, "%q is denied in %q, or that is a group", memberName, k.volume.Name)
+	}
 	if memberName == RecoveryName {
 		return nil, nil, errcode.New(errcode.InvalidArgument, "member name %q is reserved for the recovery identity", memberName)
 	}
+	offer := &wire.Approval{MemberName: memberName, Role: role, ExpiryUnixSeconds: expiry.Unix(), VolumeId: k.volume.Id, Epoch: k.Epoch()}
+	invitation, secret, err := newInvitation(offer, k.identity, k.root)
+	if err != nil {
+		return nil, nil, err
+	}
+	secret.VolumeName, secret.CreationUnixNanoseconds = k.volume.Name, k.records[0].CreationUnixNanoseconds
+	secret.HeadEpoch, secret.HeadHash = k.Epoch(), chain.Hash(k.volume.Keyring[k.Epoch()-1])
+	return invitation, secret, nil
+}
+
+// newInvitation generates the key of offer.
+func newInvitation(offer *wire.Approval, signer *Identity, root VerifyingKey) (*wire.Invitation, *wire.InvitationSecret, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	offer := &wire.Approval{MemberName: memberName, Role: role, DeviceKey: publicKey, ExpiryUnixSeconds: expiry.Unix()}
-	signed, err := signApproval(chain.KindOffer, offer, k.volume.Id, k.Epoch(), k.identity)
-	return &wire.Invitation{Volume: k.volume.Id, Offer: signed}, &wire.InvitationSecret{
-		Version:           format.Version,
-		Seed:              key.Seed(),
-		RootKey:           k.root[:],
-		VolumeId:          k.volume.Id,
-		VolumeName:        k.volume.Name,
-		MemberName:        memberName,
-		HeadEpoch:         k.Epoch(),
-		HeadHash:          chain.Hash(k.volume.Keyring[k.Epoch()-1]),
-		ExpiryUnixSeconds: expiry.Unix(),
-
-		CreationUnixNanoseconds: k.records[0].CreationUnixNanoseconds,
+	offer.DeviceKey = publicKey
+	signed, err := signApproval(chain.KindOffer, offer, offer.VolumeId, offer.Epoch, signer)
+	return &wire.Invitation{Volume: offer.VolumeId, Offer: signed}, &wire.InvitationSecret{
+		Version: format.Version, Seed: key.Seed(), RootKey: root[:], VolumeId: offer.VolumeId, MemberName: offer.MemberName, ExpiryUnixSeconds: offer.ExpiryUnixSeconds,
 	}, err
 }
 

@@ -78,27 +78,16 @@ func ApproveCreator(recovery *Identity, name string, administrator *Identity) (T
 	return Trust{Root: recovery.VerifyingKey(), Recovery: recovery.Recipient(), CreatorApproval: signed}, err
 }
 
-// Create returns a volume with a random ID and a random key for epoch 1. Its administrators are
-// creator and the recovery identity.
-func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
-	if err := checkCredentials(creator, trust); err != nil {
-		return nil, fmt.Errorf("create volume %q: %w", name, err)
-	}
-	approval, err := administrators{string(trust.Root[:]): true}.verify(chain.KindApproval, trust.CreatorApproval, 0)
-	if err != nil || !bytes.Equal(approval.DeviceKey, creator.getDeviceKey()) {
-		return nil, errcode.New(errcode.PermissionDenied, "create volume %q: root key %v has not approved this device to create volumes", name, trust.Root)
-	}
-	if trust.Recovery == nil {
-		return nil, errcode.New(errcode.InvalidArgument, "create volume %q: no recovery recipient is configured", name)
-	}
-	k := &Keyring{identity: creator, volume: &wire.Volume{Name: name, BlockSize: format.BlockSize}, epochKeys: []seal.Key{seal.NewKey()}}
+// createVolume takes the delegations and removals of the first record from authority. device is that of creator.
+func createVolume(name string, creator *Identity, trust Trust, device Device, authority *wire.KeyringRecord) (*wire.Volume, error) {
+	k := &Keyring{verifiedChain: &verifiedChain{}, identity: creator, volume: &wire.Volume{Name: name, BlockSize: format.BlockSize}, epochKeys: []seal.Key{seal.NewKey()}}
 	for k.volume.Id == 0 {
 		var id [8]byte
 		rand.Read(id[:])
 		k.volume.Id = binary.BigEndian.Uint64(id[:])
 	}
 	devices := []Device{
-		NewDevice(approval.MemberName, wire.Role_ADMIN, creator),
+		device,
 		{MemberName: RecoveryName, Name: firstDeviceName, Role: wire.Role_ADMIN, Key: trust.Root, recipient: trust.Recovery.String(), recipientHash: trust.Recovery.hash[:]},
 	}
 	for index := range devices {
@@ -114,7 +103,7 @@ func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
 	}
 	record := k.newRecord(k.epochKeys[0], devices)
 	record.CreationUnixNanoseconds = max(time.Now().UnixNano(), previous.creationTime+1)
-	record.Delegations = [][]byte{trust.CreatorApproval}
+	record.Delegations, record.RemovedAdministrators = authority.Delegations, authority.RemovedAdministrators
 	signed, err := chain.Sign(chain.KindRecord, record, creator.signingKey)
 	k.volume.KeyEpoch, k.volume.KeyCommitment, k.volume.Keyring = 1, record.KeyCommitment, [][]byte{signed}
 	k.volume.Grant = k.volume.Members[0].Grant
@@ -128,13 +117,20 @@ type Keyring struct {
 	identity  *Identity
 	root      VerifyingKey
 	epochKeys []seal.Key
+	// grantGroup is the keyring of the group to which the grant is wrapped, or nil.
+	grantGroup *Keyring
 	// intactEpoch is 0 unless the keyring is from OpenForRepair. The keys of later epochs are unknown.
 	intactEpoch uint32
 }
 
 // Open verifies that volume, as a server returned it, is the volume called name, and decrypts its keys.
 func Open(name string, volume *wire.Volume, identity *Identity, trust Trust) (*Keyring, error) {
-	k := &Keyring{volume: volume, identity: identity, root: trust.Root}
+	return OpenThroughGroup(name, volume, identity, trust, nil)
+}
+
+// OpenThroughGroup is Open for a grant that is wrapped to group, unless that is nil.
+func OpenThroughGroup(name string, volume *wire.Volume, identity *Identity, trust Trust, group *Keyring) (*Keyring, error) {
+	k := &Keyring{volume: volume, identity: identity, root: trust.Root, grantGroup: group}
 	if err := k.open(name, trust); err != nil {
 		return nil, fmt.Errorf("volume %q: %w", name, err)
 	}
@@ -172,7 +168,7 @@ func (k *Keyring) openGrant() error {
 		return errcode.New(errcode.PermissionDenied, "the key of epoch %d was started after force-rejoin, and only that administrator's device and the recovery identity have it; "+
 			"run 'blindfs backup confirm' on that device", k.Epoch())
 	}
-	key, err := unwrapKey(k.volume.Grant, k.Epoch(), k.identity)
+	key, err := k.unwrapGrant(k.volume.Grant)
 	if err == nil {
 		err = k.openEpochKeys(k.Epoch(), key)
 	}
@@ -182,8 +178,20 @@ func (k *Keyring) openGrant() error {
 	return err
 }
 
+func (k *Keyring) unwrapGrant(grant []byte) (seal.Key, error) {
+	if k.grantGroup != nil {
+		return k.grantGroup.unwrapGroupGrant(grant)
+	}
+	return unwrapKey(grant, k.Epoch(), k.identity)
+}
+
 // openEpochKeys derives the earlier keys from that of epoch. A void epoch gets a random key, which authenticates nothing.
 func (k *Keyring) openEpochKeys(epoch uint32, key seal.Key) (err error) {
+	if chain.IsGroupName(k.volume.Name) {
+		if err := checkPublishedKeys(k.records[epoch-1], key); err != nil {
+			return err
+		}
+	}
 	k.epochKeys = make([]seal.Key, len(k.records))
 	for _, record := range slices.Backward(k.records) {
 		if record.Epoch > epoch {
@@ -209,6 +217,12 @@ func (k *Keyring) openEpochKeys(epoch uint32, key seal.Key) (err error) {
 
 // VolumeID returns the ID of the volume.
 func (k *Keyring) VolumeID() uint64 { return k.volume.Id }
+
+// AllowsCreation reports whether the keyring is a group's with a creator grant. It is not authenticated.
+func (k *Keyring) AllowsCreation() bool { return k.volume.CreatorGrant != nil }
+
+// GroupKey is Group.Key for the keyring of a group.
+func (k *Keyring) GroupKey() VerifyingKey { return Group{k}.Key() }
 
 // IsReadOnly reports whether the servers refuse changes by the keyring's identity. It is not authenticated.
 func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
@@ -246,7 +260,7 @@ func (k *Keyring) CheckAdministrator() error {
 
 // newRecord returns the record of the next epoch, without the fields that link it to this one.
 func (k *Keyring) newRecord(key seal.Key, devices []Device) *wire.KeyringRecord {
-	return &wire.KeyringRecord{
+	record := &wire.KeyringRecord{
 		Version:       format.Version,
 		VolumeId:      k.volume.Id,
 		VolumeName:    k.volume.Name,
@@ -256,6 +270,10 @@ func (k *Keyring) newRecord(key seal.Key, devices []Device) *wire.KeyringRecord 
 		Signer:        k.identity.getDeviceKey(),
 		MemberHash:    hashDevices(devices),
 	}
+	if chain.IsGroupName(k.volume.Name) {
+		publishGroupKeys(record, key)
+	}
+	return record
 }
 
 func checkCredentials(identity *Identity, trust Trust) error {

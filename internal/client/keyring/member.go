@@ -19,6 +19,10 @@ type Device struct {
 	Key              VerifyingKey
 	// IsDisabled is set if a server says so, or a renewal has excluded the device. It must get no key.
 	IsDisabled bool
+	// IsPerson is set if the device may approve the other devices of its person.
+	IsPerson bool
+	// IsGroup is set if the member is a group, which Key identifies.
+	IsGroup bool
 
 	recipientHash []byte
 	// recipient is empty if it was not requested.
@@ -46,7 +50,16 @@ func DescribeFoundDevice(memberName string, found *wire.FindMemberDevicesRespons
 func (d Device) Fingerprint() Fingerprint { return computeFingerprint(d.Key[:], d.recipientHash) }
 
 func (d Device) newApproval() *wire.Approval {
-	return &wire.Approval{MemberName: d.MemberName, DeviceName: d.Name, Role: d.Role, DeviceKey: d.Key[:], RecipientHash: d.recipientHash}
+	return &wire.Approval{MemberName: d.MemberName, DeviceName: d.Name, Role: d.Role, DeviceKey: d.Key[:], RecipientHash: d.recipientHash, IsPerson: d.IsPerson, IsGroup: d.IsGroup}
+}
+
+// describeMember verifies nothing. approval is the decoded one of member.
+func describeMember(member *wire.Member, approval *wire.Approval) Device {
+	return Device{
+		MemberName: approval.MemberName, Name: approval.DeviceName, Role: approval.Role, Key: VerifyingKey(approval.DeviceKey),
+		IsDisabled: member.IsDisabled, IsPerson: approval.IsPerson, IsGroup: approval.IsGroup,
+		recipientHash: approval.RecipientHash, recipient: member.Recipient, approval: member.Approval,
+	}
 }
 
 // parseRecipient returns the recipient that the device's fingerprint and approval name.
@@ -86,16 +99,20 @@ func (k *Keyring) Approve(device Device) (*wire.Member, error) {
 }
 
 func (k *Keyring) newMember(device Device) (*wire.Member, error) {
-	recipient, err := device.parseRecipient()
+	grant, err := k.WrapCurrentKey(device)
 	if err != nil {
 		return nil, err
 	}
-	member := &wire.Member{Recipient: recipient.String()}
-	if member.Approval, err = signApproval(chain.KindApproval, device.newApproval(), k.volume.Id, k.Epoch(), k.identity); err != nil {
-		return nil, err
+	approval, err := signApproval(chain.KindApproval, device.newApproval(), k.volume.Id, k.Epoch(), k.identity)
+	return &wire.Member{Approval: approval, Recipient: device.recipient, Grant: grant}, err
+}
+
+// WrapCurrentKey returns a grant for a device that the caller has authenticated. It fails for a denied member.
+func (k *Keyring) WrapCurrentKey(device Device) ([]byte, error) {
+	if slices.Contains(k.DeniedNames(), device.MemberName) {
+		return nil, errcode.New(errcode.PermissionDenied, "%q is denied in volume %q; see 'blindfs member allow'", device.MemberName, k.volume.Name)
 	}
-	member.Grant, err = wrapKey(k.epochKeys[len(k.epochKeys)-1], recipient)
-	return member, err
+	return Rotation{key: k.epochKeys[len(k.epochKeys)-1]}.Wrap(device)
 }
 
 // VerifyMembers authenticates a server's complete list of the devices in this epoch. Each that was approved since the
@@ -110,30 +127,26 @@ func (k *Keyring) VerifyMembers(members []*wire.Member) ([]Device, error) {
 }
 
 func (k *Keyring) verifyMembers(members []*wire.Member) ([]Device, error) {
-	devices, epochs, hashes := make([]Device, len(members)), make([]uint32, len(members)), make([][]byte, len(members))
+	devices, approvals, hashes := make([]Device, len(members)), make([]*wire.Approval, len(members)), make([][]byte, len(members))
 	for index, member := range members {
 		approval, err := chain.DecodeApproval(member.Approval)
-		if err == nil && approval.Epoch >= k.baseEpoch {
-			_, err = k.getSigners(approval).verify(chain.KindApproval, member.Approval, k.volume.Id)
-		}
 		if err != nil {
 			return nil, err
 		}
-		key := VerifyingKey(approval.DeviceKey)
-		devices[index] = Device{
-			MemberName: approval.MemberName, Name: approval.DeviceName, Role: approval.Role, Key: key,
-			IsDisabled:    member.IsDisabled && key != k.root || k.exclusionEpochs[string(key[:])] != 0,
-			recipientHash: approval.RecipientHash, recipient: member.Recipient, approval: member.Approval,
+		device := describeMember(member, approval)
+		device.IsDisabled = !device.IsGroup && (device.IsDisabled && device.Key != k.root || k.exclusionEpochs[string(device.Key[:])] != 0)
+		if index > 0 && compareDevices(devices[index-1], device) >= 0 {
+			return nil, errcode.New(errcode.Corrupt, "device %v is out of order or repeated", device.Fingerprint())
 		}
-		if index > 0 && compareDevices(devices[index-1], devices[index]) >= 0 {
-			return nil, errcode.New(errcode.Corrupt, "device %v is out of order or repeated", devices[index].Fingerprint())
-		}
-		epochs[index], hashes[index] = approval.Epoch, chain.Hash(member.Approval)
+		devices[index], approvals[index], hashes[index] = device, approval, chain.Hash(member.Approval)
+	}
+	if err := k.verifySigners(members, approvals); err != nil {
+		return nil, err
 	}
 	for _, record := range k.records[k.baseEpoch-1:] {
 		memberHash := sha256.New()
 		for index, hash := range hashes {
-			if epochs[index] < record.Epoch {
+			if approvals[index].Epoch < record.Epoch {
 				memberHash.Write(hash)
 			}
 		}
@@ -142,6 +155,42 @@ func (k *Keyring) verifyMembers(members []*wire.Member) ([]Device, error) {
 		}
 	}
 	return devices, nil
+}
+
+// verifySigners checks the approvals since the base. Authority spreads from the base's members and the administrators to
+// a person's other devices, so that no device approves itself, even through another.
+func (k *Keyring) verifySigners(members []*wire.Member, approvals []*wire.Approval) error {
+	var verified []*wire.Approval
+	unverified := map[string][]int{} // by signer
+	for index, approval := range approvals {
+		if approval.Epoch >= k.baseEpoch {
+			signers := k.getSigners(approval)
+			if !signers[string(approval.Signer)] && approval.IsPerson && approval.Role != wire.Role_ADMIN {
+				unverified[string(approval.Signer)] = append(unverified[string(approval.Signer)], index)
+				continue
+			}
+			if _, err := signers.verify(chain.KindApproval, members[index].Approval, k.volume.Id); err != nil {
+				return err
+			}
+		}
+		verified = append(verified, approval)
+	}
+	for next := 0; next < len(verified); next++ {
+		signer := verified[next]
+		exclusionEpoch := k.exclusionEpochs[string(signer.DeviceKey)]
+		for _, index := range unverified[string(signer.DeviceKey)] {
+			approval := approvals[index]
+			hasAuthority := signer.IsPerson && signer.MemberName == approval.MemberName && approval.Role <= signer.Role && (exclusionEpoch == 0 || approval.Epoch < exclusionEpoch)
+			if _, err := (administrators{string(signer.DeviceKey): hasAuthority}).verify(chain.KindApproval, members[index].Approval, k.volume.Id); err != nil {
+				return err
+			}
+			verified = append(verified, approval)
+		}
+	}
+	if len(verified) < len(approvals) {
+		return errcode.New(errcode.Corrupt, "%d approvals are signed by neither an administrator nor a device of the same person", len(approvals)-len(verified))
+	}
+	return nil
 }
 
 // getSigners returns a set that has the signer of approval if that was an administrator in its epoch.

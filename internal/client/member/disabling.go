@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,6 +51,9 @@ func (m *Manager) findDevices(ctx context.Context, selected selection) (result s
 type DisableOptions struct {
 	// Device is a name or fingerprint. If it is empty, all devices are disabled and all invitations closed.
 	Device string
+	// KeptDevices are names or fingerprints. The other devices that Device has enrolled, directly or not, are
+	// disabled with it, except the caller's.
+	KeptDevices []string
 }
 
 // Disable ends the access of a member's devices to every volume, for good, and returns them. It needs no key. When it
@@ -78,14 +82,16 @@ func (m *Manager) Disable(ctx context.Context, memberName string, options Disabl
 			remainderErr = errors.Join(remainderErr, errcode.New(errcode.Exists, "%q still has a certificate that administers the cluster; run 'blindfs cluster revoke-admin'", memberName))
 		}
 		if !isFirst && !slices.ContainsFunc(devices, isEnabled) {
-			return disabled, remainderErr
+			return devices, remainderErr
 		}
-		if err := m.disableDevices(ctx, memberName, devices, options.Device == ""); err != nil {
+		if options.Device != "" {
+			disabled, err := m.disableWithDescendants(ctx, memberName, devices, options.KeptDevices)
+			return disabled, cmp.Or(err, remainderErr)
+		}
+		if err := m.disableDevices(ctx, &wire.DisableDevicesRequest{MemberName: memberName, IsWholePerson: true}, devices); err != nil {
 			return disabled, err
 		}
-		if disabled = devices; options.Device != "" {
-			return disabled, remainderErr
-		}
+		disabled = devices
 	}
 }
 
@@ -126,9 +132,52 @@ func removeAmbiguousDevices(selected selection, found []foundDevice) (devices []
 	return devices, err
 }
 
-func (m *Manager) disableDevices(ctx context.Context, memberName string, devices []keyring.Device, closesInvitations bool) error {
+// disableWithDescendants returns devices, and the other enrolled devices that the request has disabled.
+func (m *Manager) disableWithDescendants(ctx context.Context, memberName string, devices []keyring.Device, keptDevices []string) ([]keyring.Device, error) {
+	request := &wire.DisableDevicesRequest{MemberName: memberName}
+	if identity := m.client.Config().Identity; identity != nil {
+		key := identity.VerifyingKey()
+		request.KeptDeviceKeys = append(request.KeptDeviceKeys, key[:])
+	}
+	before, err := m.describeEnrolledDevices(ctx, memberName)
+	if err != nil {
+		return nil, err
+	}
+	before = slices.DeleteFunc(before, func(d keyring.Device) bool { return d.IsDisabled })
+	for _, name := range keptDevices {
+		kept := selection{memberName, name}
+		matching := slices.DeleteFunc(slices.Clone(before), func(d keyring.Device) bool { return !kept.matches(d) })
+		if len(matching) != 1 || name == "" {
+			return nil, errcode.New(errcode.InvalidArgument, "%q has %d enabled devices called %q, expected one to keep; give a fingerprint", memberName, len(matching), name)
+		}
+		request.KeptDeviceKeys = append(request.KeptDeviceKeys, matching[0].Key[:])
+	}
+	if err := m.disableDevices(ctx, request, devices); err != nil {
+		return nil, err
+	}
+	after, err := m.describeEnrolledDevices(ctx, memberName)
+	for _, device := range after {
+		hasKey := func(d keyring.Device) bool { return d.Key == device.Key }
+		if device.IsDisabled && slices.ContainsFunc(before, hasKey) && !slices.ContainsFunc(devices, hasKey) {
+			devices = append(devices, device)
+		}
+	}
+	return devices, err
+}
+
+// describeEnrolledDevices verifies nothing, because an operator has no root key.
+func (m *Manager) describeEnrolledDevices(ctx context.Context, name string) ([]keyring.Device, error) {
+	stored, err := session.CallCluster(ctx, m.client, wire.GetPerson, &wire.GetPersonRequest{Name: name})
+	if errors.Is(err, errcode.NotFound) {
+		return nil, nil
+	}
+	return keyring.DescribeEnrolledDevices(stored), err
+}
+
+// disableDevices sends request for each batch of devices, and at least once.
+func (m *Manager) disableDevices(ctx context.Context, request *wire.DisableDevicesRequest, devices []keyring.Device) error {
 	for start := 0; start == 0 || start < len(devices); start += wire.MaxMembersPerRequest {
-		request := &wire.DisableDevicesRequest{MemberName: memberName, ClosesInvitations: closesInvitations}
+		request.Devices = nil
 		for _, device := range devices[start:min(len(devices), start+wire.MaxMembersPerRequest)] {
 			request.Devices = append(request.Devices, &wire.FindMemberDevicesResponse_Device{Key: device.Key[:], Name: device.Name})
 		}

@@ -67,11 +67,16 @@ func (m *Manager) Invite(ctx context.Context, volume, memberName string, role wi
 		if invitation, secret, err = current.Invite(memberName, role, time.Now().Add(lifetime)); err != nil {
 			return err
 		}
-		issued, err := session.CallCluster(ctx, m.client, wire.CreateInvitation, invitation)
-		secret.Certificates, secret.MetaAddresses = issued.GetCertificates(), m.client.Config().MetaAddresses
-		return err
+		return m.storeInvitation(ctx, wire.CreateInvitation, invitation, secret)
 	})
 	return secret, err
+}
+
+// storeInvitation completes secret with the reply.
+func (m *Manager) storeInvitation(ctx context.Context, method *rpc.Method[wire.Invitation, wire.CertificateChain], invitation *wire.Invitation, secret *wire.InvitationSecret) error {
+	issued, err := session.CallCluster(ctx, m.client, method, invitation)
+	secret.Certificates, secret.MetaAddresses = issued.GetCertificates(), m.client.Config().MetaAddresses
+	return err
 }
 
 // Redeem binds an invitation to identity, and returns the certificate chain of its signing key. network
@@ -141,7 +146,18 @@ func (m *Manager) addDevices(ctx context.Context, current *keyring.Keyring, devi
 
 // sendInBatches calls send for each batch of devices. It uses all cores, because send encrypts to each device.
 func sendInBatches(ctx context.Context, devices []keyring.Device, send func(context.Context, []keyring.Device) error) error {
-	batches := slices.Collect(slices.Chunk(devices, wire.MaxMembersPerRequest))
+	var batches [][]keyring.Device
+	for len(devices) > 0 {
+		// The adjacent devices of a person must be approved together.
+		count := min(len(devices), wire.MaxMembersPerRequest)
+		for end := count; end > 0 && end < len(devices); end-- {
+			if !devices[end].IsPerson || devices[end].MemberName != devices[end-1].MemberName {
+				count = end
+				break
+			}
+		}
+		batches, devices = append(batches, devices[:count]), devices[count:]
+	}
 	return session.RunWithConcurrency(ctx, min(runtime.GOMAXPROCS(0)+1, 16), batches, send)
 }
 
@@ -168,9 +184,13 @@ func (m *Manager) listApplicants(ctx context.Context, current *keyring.Keyring, 
 }
 
 // listInvitations returns the open invitations of a member, or of all if memberName is empty. They are not verified.
-func (m *Manager) listInvitations(ctx context.Context, current *keyring.Keyring, memberName string) (invitations []*wire.Invitation, err error) {
-	for query := (&wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName}); ; {
-		page, err := session.CallCluster(ctx, m.client, wire.ListInvitations, query)
+func (m *Manager) listInvitations(ctx context.Context, current *keyring.Keyring, memberName string) ([]*wire.Invitation, error) {
+	return m.fetchInvitations(ctx, wire.ListInvitations, &wire.InvitationQuery{Volume: current.VolumeID(), MemberName: memberName})
+}
+
+func (m *Manager) fetchInvitations(ctx context.Context, method *rpc.Method[wire.InvitationQuery, wire.ListInvitationsResponse], query *wire.InvitationQuery) (invitations []*wire.Invitation, err error) {
+	for {
+		page, err := session.CallCluster(ctx, m.client, method, query)
 		if err != nil {
 			return nil, err
 		}
@@ -181,9 +201,8 @@ func (m *Manager) listInvitations(ctx context.Context, current *keyring.Keyring,
 	}
 }
 
-// fetchMembers returns the servers' list of the members in the epoch of known. A writer gets it only for a renewal.
-func (m *Manager) fetchMembers(ctx context.Context, known *keyring.Keyring, includeRecipients bool) (members []*wire.Member, err error) {
-	request := &wire.ListMembersRequest{Volume: known.VolumeID(), KeyEpoch: known.Epoch(), IncludeRecipients: includeRecipients, IsRenewal: known.CheckAdministrator() != nil}
+// fetchMembers returns all pages of the servers' list.
+func (m *Manager) fetchMembers(ctx context.Context, request *wire.ListMembersRequest) (members []*wire.Member, err error) {
 	for more := true; more; more = len(request.PageToken) > 0 {
 		page, err := session.CallCluster(ctx, m.client, wire.ListMembers, request)
 		if err != nil {
@@ -196,7 +215,13 @@ func (m *Manager) fetchMembers(ctx context.Context, known *keyring.Keyring, incl
 
 // listDevices returns the devices in the epoch of known, and a keyring that is at least as recent.
 func (m *Manager) listDevices(ctx context.Context, volume string, known *keyring.Keyring, includeRecipients bool) (*keyring.Keyring, []keyring.Device, error) {
-	members, err := m.fetchMembers(ctx, known, includeRecipients)
+	return m.listRequestedDevices(ctx, volume, known, &wire.ListMembersRequest{IncludeRecipients: includeRecipients})
+}
+
+// listRequestedDevices is listDevices with the options in request.
+func (m *Manager) listRequestedDevices(ctx context.Context, volume string, known *keyring.Keyring, request *wire.ListMembersRequest) (*keyring.Keyring, []keyring.Device, error) {
+	request.Volume, request.KeyEpoch = known.VolumeID(), known.Epoch()
+	members, err := m.fetchMembers(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -281,12 +306,21 @@ func (m *Manager) startNextEpoch(ctx context.Context, volume string, known *keyr
 	if err := check(devices); err != nil {
 		return err
 	}
-	rotation := keyring.NewRotation()
+	return m.rotateKey(ctx, volume, current, keyring.NewRotation(), devices, getRole)
+}
+
+// rotateKey signs and commits an administrator's record. devices is a result of VerifyMembers.
+func (m *Manager) rotateKey(ctx context.Context, volume string, current *keyring.Keyring, rotation keyring.Rotation, devices []keyring.Device, getRole func(keyring.Device) wire.Role) error {
+	kept := slices.DeleteFunc(slices.Clone(devices), func(d keyring.Device) bool { return getRole(d) == wire.Role_NONE })
+	expanded, err := m.resolveGroups(ctx, current, rotation, kept)
+	if err != nil {
+		return err
+	}
 	request, remaining, err := current.Rotate(rotation, devices, getRole)
 	if err != nil {
 		return err
 	}
-	return m.commitEpoch(ctx, volume, current, rotation, remaining, request)
+	return m.commitEpoch(ctx, volume, current, rotation, append(remaining, expanded...), request)
 }
 
 // commitEpoch stages the grants of devices, and sends request.

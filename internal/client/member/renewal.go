@@ -30,16 +30,20 @@ func (m *Manager) ReplaceRetiredKey(ctx context.Context, volume string) error {
 
 // renewKey is one attempt. It fails with Conflict unless known is current.
 func (m *Manager) renewKey(ctx context.Context, volume string, known *keyring.Keyring) error {
-	current, devices, err := m.listDevices(ctx, volume, known, true)
+	current, devices, err := m.listRequestedDevices(ctx, volume, known, &wire.ListMembersRequest{IncludeRecipients: true, IsRenewal: true})
 	if err != nil {
 		return err
 	}
 	rotation := keyring.NewRotation()
+	expanded, err := m.resolveGroups(ctx, current, rotation, devices)
+	if err != nil {
+		return err
+	}
 	request, err := current.Renew(rotation, devices)
 	if err != nil {
 		return err
 	}
-	return m.commitEpoch(ctx, volume, current, rotation, devices, request)
+	return m.commitEpoch(ctx, volume, current, rotation, append(devices, expanded...), request)
 }
 
 // SupersedeRenewals starts an epoch if the newest record is a renewal and this device is an administrator. No writer can
@@ -76,7 +80,7 @@ func (m *Manager) RepairKeyring(ctx context.Context, volume string) error {
 	if err != nil {
 		return err
 	}
-	members, err := m.fetchMembers(ctx, current, true)
+	members, err := m.fetchMembers(ctx, &wire.ListMembersRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), IncludeRecipients: true})
 	if err != nil {
 		return err
 	}
@@ -84,10 +88,5 @@ func (m *Manager) RepairKeyring(ctx context.Context, volume string) error {
 	if err != nil {
 		return err
 	}
-	rotation := keyring.NewRotation()
-	request, remaining, err := current.Rotate(rotation, devices, keepRole)
-	if err != nil {
-		return err
-	}
-	return m.commitEpoch(ctx, volume, current, rotation, remaining, request)
+	return m.rotateKey(ctx, volume, current, keyring.NewRotation(), devices, keepRole)
 }

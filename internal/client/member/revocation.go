@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -29,12 +31,20 @@ type revocation struct {
 	isAbsent bool
 	// deviceKeys has the keys of the selected devices, whether approved or not.
 	deviceKeys [][]byte
+	// groups has the groups of the volume, unless the member is denied there.
+	groups []keyring.Device
 }
 
 // Revoke ends the access of a member's device, which is given by name or fingerprint, cancels the invitations that
 // it has redeemed, and starts a key epoch. An empty device selects all of the member's devices and open invitations.
+// It fails, after all of that, if a group still gives the member access.
 func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string) error {
-	return m.runRevocation(ctx, volume, &revocation{selection: selection{memberName, device}})
+	r := &revocation{selection: selection{memberName, device}}
+	err := m.runRevocation(ctx, volume, r)
+	if err != nil && !r.isAbsent {
+		return err
+	}
+	return cmp.Or(m.checkNoGroupAccess(ctx, r.groups, r.selection), err)
 }
 
 // runRevocation starts an epoch even if it finds only invitations. A concurrent approval then either commits first,
@@ -44,15 +54,20 @@ func (m *Manager) runRevocation(ctx context.Context, volume string, r *revocatio
 	if r.memberName == "" {
 		return errcode.New(errcode.InvalidArgument, "the member name is empty")
 	}
+	isDenied := false
 	err := m.changeKeyring(ctx, volume, func(current *keyring.Keyring) error {
+		isDenied = slices.Contains(current.DeniedNames(), r.memberName)
 		return m.cancelInvitations(ctx, volume, current, r, wire.Role_NONE)
 	})
 	if err != nil {
 		return r.reportCancellation(err)
 	}
 	err = m.startEpoch(ctx, volume, func(devices []keyring.Device) error {
+		r.groups = nil
 		for _, d := range devices {
-			if r.matches(d) {
+			if d.IsGroup && !isDenied {
+				r.groups = append(r.groups, d)
+			} else if !d.IsGroup && r.matches(d) {
 				r.deviceKeys = append(r.deviceKeys, d.Key[:])
 			}
 		}
@@ -201,10 +216,18 @@ func (m *Manager) checkDevicesAbsent(ctx context.Context, deviceKeys []string) e
 	return nil
 }
 
-// VisitStoredVolumes calls visit for each volume that the client can list, including those that are deleted and not
+// VisitStoredVolumes calls visit for each volume and group that the client can list, including those that are deleted and not
 // yet purged.
 func (m *Manager) VisitStoredVolumes(ctx context.Context, visit func(*wire.Volume) error) error {
-	for request := (&wire.ListVolumesRequest{IncludeDeleted: true}); ; {
+	hasGroups, err := m.client.HasMetaFeatureLevel(ctx, format.FeatureLevel3)
+	if err != nil {
+		return err
+	}
+	return m.visitListedVolumes(ctx, &wire.ListVolumesRequest{IncludeDeleted: true, IncludeGroups: hasGroups}, visit)
+}
+
+func (m *Manager) visitListedVolumes(ctx context.Context, request *wire.ListVolumesRequest, visit func(*wire.Volume) error) error {
+	for {
 		page, err := session.CallCluster(ctx, m.client, wire.ListVolumes, request)
 		if err != nil || len(page.Volumes) == 0 {
 			return err

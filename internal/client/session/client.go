@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/keyring"
@@ -72,6 +74,8 @@ type Client struct {
 	holdSequence atomic.Uint64
 	// recoverSession is nil until SetSessionRecovery.
 	recoverSession func(context.Context, uint64)
+	// groups caches the keyrings of groups, whose keys of past epochs never change.
+	groups *lru.Cache[string, *keyring.Keyring]
 	// replaceKey is nil until SetKeyReplacer.
 	replaceKey func(ctx context.Context, volumeName string) error
 
@@ -94,6 +98,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		pool:   rpc.NewPool(config.Network),
 		slots:  newSlotPool(),
 	}
+	c.groups = NewCache[string, *keyring.Keyring](maxCachedGroups)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)
 	c.storage = replica.New(c.pool, c.meta)

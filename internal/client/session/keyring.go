@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -14,17 +15,25 @@ import (
 // maxKeyEpochs bounds the keyring that a client downloads.
 const maxKeyEpochs = 1 << 20
 
-// CreateVolume creates an empty volume with new keys.
+// CreateVolume creates an empty volume with new keys. The root must have approved this device.
 func (c *Client) CreateVolume(ctx context.Context, name string) error {
+	if chain.IsGroupName(name) {
+		return errcode.New(errcode.InvalidArgument, "volume name %q contains ':'", name)
+	}
 	volume, err := keyring.Create(name, c.config.Identity, c.config.Trust)
 	if err != nil {
 		return err
 	}
-	if _, err = CallCluster(ctx, c, wire.CreateVolume, volume); err != nil {
+	return c.StoreNewVolume(ctx, volume)
+}
+
+// StoreNewVolume creates a volume whose keyring this client has made.
+func (c *Client) StoreNewVolume(ctx context.Context, volume *wire.Volume) error {
+	if _, err := CallCluster(ctx, c, wire.CreateVolume, volume); err != nil {
 		return err
 	}
 	// This stores the head, so that this client never accepts an earlier volume of the same name.
-	_, err = keyring.Open(name, volume, c.config.Identity, c.config.Trust)
+	_, err := keyring.Open(volume.Name, volume, c.config.Identity, c.config.Trust)
 	return err
 }
 
@@ -86,9 +95,49 @@ func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDele
 		if err != nil {
 			return nil, err
 		}
-		opened, err := keyring.Open(name, volume, c.config.Identity, c.config.Trust)
+		group, err := c.openGrantGroup(ctx, volume)
+		if err != nil {
+			return nil, err
+		}
+		opened, err := keyring.OpenThroughGroup(name, volume, c.config.Identity, c.config.Trust, group)
 		if !errors.Is(err, errcode.Corrupt) || volume.KeyEpoch <= previousEpoch {
 			return opened, err
+		}
+		previousEpoch = volume.KeyEpoch
+	}
+}
+
+// maxCachedGroups exceeds the number of groups of most people.
+const maxCachedGroups = 256
+
+// openGrantGroup returns the keyring of the group to which the grant in volume is wrapped, or nil for none.
+func (c *Client) openGrantGroup(ctx context.Context, volume *wire.Volume) (*keyring.Keyring, error) {
+	if volume.GrantGroup == "" || chain.IsGroupName(volume.Name) {
+		return nil, nil
+	}
+	if group, isCached := c.groups.Get(volume.GrantGroup); isCached && group.Epoch() >= chain.GetGroupEpoch(volume.Grant) {
+		return group, nil
+	}
+	if !chain.IsGroupName(volume.GrantGroup) {
+		return nil, errcode.New(errcode.Corrupt, "the grant of volume %q is for %q, which is not a group", volume.Name, volume.GrantGroup)
+	}
+	group, err := c.OpenKeyring(ctx, volume.GrantGroup)
+	if err == nil {
+		c.groups.Add(volume.GrantGroup, group)
+	}
+	return group, err
+}
+
+// FetchGroup returns the verified chain of the group whose keyring is called name. The device need not be a member.
+func (c *Client) FetchGroup(ctx context.Context, name string) (keyring.Group, error) {
+	for previousEpoch := uint32(0); ; { // As in OpenStoredKeyring.
+		volume, err := c.FetchVolume(ctx, name)
+		if err != nil {
+			return keyring.Group{}, err
+		}
+		group, err := keyring.VerifyGroup(name, volume, c.config.Trust)
+		if !errors.Is(err, errcode.Corrupt) || volume.KeyEpoch <= previousEpoch {
+			return group, err
 		}
 		previousEpoch = volume.KeyEpoch
 	}

@@ -22,9 +22,10 @@ type Kind string
 
 // The kinds.
 const (
-	KindRecord   Kind = "blindfs/keyring-record"
-	KindApproval Kind = "blindfs/approval"
-	KindOffer    Kind = "blindfs/offer"
+	KindRecord    Kind = "blindfs/keyring-record"
+	KindApproval  Kind = "blindfs/approval"
+	KindOffer     Kind = "blindfs/offer"
+	KindEnrolment Kind = "blindfs/enrolment"
 )
 
 // WithheldGrant is the grant of a device that stays a member in a private epoch or a renewal, but does not get its key.
@@ -95,6 +96,8 @@ func DecodeApproval(signed []byte) (*wire.Approval, error) {
 		return nil, errcode.New(errcode.Corrupt, "approval has keys of %d and %d bytes, expected %d", len(approval.DeviceKey), len(approval.Signer), ed25519.PublicKeySize)
 	case approval.Role < wire.Role_READER || approval.Role > wire.Role_ADMIN:
 		return nil, errcode.New(errcode.Corrupt, "approval has role %d, expected %d to %d", approval.Role, wire.Role_READER, wire.Role_ADMIN)
+	case approval.IsGroup && (approval.Role == wire.Role_ADMIN || approval.IsPerson || !IsGroupName(approval.MemberName)):
+		return nil, errcode.New(errcode.Corrupt, "approval of group %q has role %s, expected a group's name and reader or writer", approval.MemberName, FormatRole(approval.Role))
 	}
 	return approval, nil
 }

@@ -1150,8 +1150,14 @@ type ListVolumesRequest struct {
 	Deleted bool `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Lists both kinds. It needs feature level 2.
 	IncludeDeleted bool `protobuf:"varint,90,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These need feature level 3. Groups are left out unless it is set.
+	IncludeGroups bool `protobuf:"varint,91,opt,name=include_groups,json=includeGroups,proto3" json:"include_groups,omitempty"`
+	// Lists only groups.
+	OnlyGroups bool `protobuf:"varint,92,opt,name=only_groups,json=onlyGroups,proto3" json:"only_groups,omitempty"`
+	// Lists the volumes of this device. It must belong to the caller's person, unless that administers the cluster.
+	DeviceKey     []byte `protobuf:"bytes,93,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListVolumesRequest) Reset() {
@@ -1203,6 +1209,27 @@ func (x *ListVolumesRequest) GetIncludeDeleted() bool {
 		return x.IncludeDeleted
 	}
 	return false
+}
+
+func (x *ListVolumesRequest) GetIncludeGroups() bool {
+	if x != nil {
+		return x.IncludeGroups
+	}
+	return false
+}
+
+func (x *ListVolumesRequest) GetOnlyGroups() bool {
+	if x != nil {
+		return x.OnlyGroups
+	}
+	return false
+}
+
+func (x *ListVolumesRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
 }
 
 type ListVolumesResponse struct {
@@ -1360,11 +1387,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x15ResizeMetadataRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"m\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"\xd4\x01\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
 	"\adeleted\x18\x1e \x01(\bR\adeleted\x12'\n" +
-	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\"@\n" +
+	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x12%\n" +
+	"\x0einclude_groups\x18[ \x01(\bR\rincludeGroups\x12\x1f\n" +
+	"\vonly_groups\x18\\ \x01(\bR\n" +
+	"onlyGroups\x12\x1d\n" +
+	"\n" +
+	"device_key\x18] \x01(\fR\tdeviceKey\"@\n" +
 	"\x13ListVolumesResponse\x12)\n" +
 	"\avolumes\x18\x01 \x03(\v2\x0f.blindfs.VolumeR\avolumesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 

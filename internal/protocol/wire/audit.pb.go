@@ -34,6 +34,11 @@ const (
 	AuditEntry_REVOKE_ADMINISTRATOR AuditEntry_Action = 7
 	AuditEntry_CONFIRM_MEMBERS      AuditEntry_Action = 8
 	AuditEntry_DISABLE_DEVICE       AuditEntry_Action = 9
+	AuditEntry_ENROL_DEVICE         AuditEntry_Action = 10
+	AuditEntry_DENY_MEMBER          AuditEntry_Action = 11
+	AuditEntry_ALLOW_MEMBER         AuditEntry_Action = 12
+	AuditEntry_ALLOW_CREATION       AuditEntry_Action = 13
+	AuditEntry_DISALLOW_CREATION    AuditEntry_Action = 14
 	// Schedules create and delete snapshots without an entry.
 	AuditEntry_CREATE_SNAPSHOT    AuditEntry_Action = 20
 	AuditEntry_DELETE_SNAPSHOT    AuditEntry_Action = 21
@@ -64,6 +69,11 @@ var (
 		7:  "REVOKE_ADMINISTRATOR",
 		8:  "CONFIRM_MEMBERS",
 		9:  "DISABLE_DEVICE",
+		10: "ENROL_DEVICE",
+		11: "DENY_MEMBER",
+		12: "ALLOW_MEMBER",
+		13: "ALLOW_CREATION",
+		14: "DISALLOW_CREATION",
 		20: "CREATE_SNAPSHOT",
 		21: "DELETE_SNAPSHOT",
 		22: "SCHEDULE_SNAPSHOTS",
@@ -87,6 +97,11 @@ var (
 		"REVOKE_ADMINISTRATOR": 7,
 		"CONFIRM_MEMBERS":      8,
 		"DISABLE_DEVICE":       9,
+		"ENROL_DEVICE":         10,
+		"DENY_MEMBER":          11,
+		"ALLOW_MEMBER":         12,
+		"ALLOW_CREATION":       13,
+		"DISALLOW_CREATION":    14,
 		"CREATE_SNAPSHOT":      20,
 		"DELETE_SNAPSHOT":      21,
 		"SCHEDULE_SNAPSHOTS":   22,
@@ -394,7 +409,7 @@ var File_audit_proto protoreflect.FileDescriptor
 
 const file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xcb\a\n" +
+	"\vaudit.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\x0esnapshot.proto\"\xab\b\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
@@ -418,7 +433,7 @@ const file_audit_proto_rawDesc = "" +
 	"\vhold_reason\x18\x15 \x01(\tR\n" +
 	"holdReason\x125\n" +
 	"\bschedule\x18\x16 \x01(\v2\x19.blindfs.SnapshotScheduleR\bschedule\x12\x16\n" +
-	"\x06detail\x18( \x01(\tR\x06detail\"\xa7\x03\n" +
+	"\x06detail\x18( \x01(\tR\x06detail\"\x87\x04\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCREATE_VOLUME\x10\x01\x12\x11\n" +
@@ -431,7 +446,13 @@ const file_audit_proto_rawDesc = "" +
 	"\rREMOVE_DEVICE\x10\x06\x12\x18\n" +
 	"\x14REVOKE_ADMINISTRATOR\x10\a\x12\x13\n" +
 	"\x0fCONFIRM_MEMBERS\x10\b\x12\x12\n" +
-	"\x0eDISABLE_DEVICE\x10\t\x12\x13\n" +
+	"\x0eDISABLE_DEVICE\x10\t\x12\x10\n" +
+	"\fENROL_DEVICE\x10\n" +
+	"\x12\x0f\n" +
+	"\vDENY_MEMBER\x10\v\x12\x10\n" +
+	"\fALLOW_MEMBER\x10\f\x12\x12\n" +
+	"\x0eALLOW_CREATION\x10\r\x12\x15\n" +
+	"\x11DISALLOW_CREATION\x10\x0e\x12\x13\n" +
 	"\x0fCREATE_SNAPSHOT\x10\x14\x12\x13\n" +
 	"\x0fDELETE_SNAPSHOT\x10\x15\x12\x16\n" +
 	"\x12SCHEDULE_SNAPSHOTS\x10\x16\x12\x0e\n" +

@@ -694,8 +694,20 @@ type Volume struct {
 	NeedsPrivateEpochs bool `protobuf:"varint,91,opt,name=needs_private_epochs,json=needsPrivateEpochs,proto3" json:"needs_private_epochs,omitempty"`
 	// In the reply to GetVolume: the newest key is exposed and not otherwise retired, so any writer may replace it.
 	IsKeyRenewable bool `protobuf:"varint,92,opt,name=is_key_renewable,json=isKeyRenewable,proto3" json:"is_key_renewable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The remaining fields need feature level 3. Those of the newest administrator's record.
+	DeniedNames []string `protobuf:"bytes,93,rep,name=denied_names,json=deniedNames,proto3" json:"denied_names,omitempty"`
+	// For a group: the SHA-256 of its first record.
+	GroupKey []byte `protobuf:"bytes,94,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	// For a group whose members may create volumes.
+	CreatorGrant *CreatorGrant `protobuf:"bytes,95,opt,name=creator_grant,json=creatorGrant,proto3" json:"creator_grant,omitempty"`
+	// In the reply to GetVolume: the group to which `grant` is wrapped, if not to the device.
+	GrantGroup string `protobuf:"bytes,96,opt,name=grant_group,json=grantGroup,proto3" json:"grant_group,omitempty"`
+	// In the reply to GetVolume for a group: it awaits the confirmation of its members.
+	IsSuspended bool `protobuf:"varint,97,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// In a listing for a device: its role.
+	Role          Role `protobuf:"varint,98,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -824,6 +836,48 @@ func (x *Volume) GetIsKeyRenewable() bool {
 		return x.IsKeyRenewable
 	}
 	return false
+}
+
+func (x *Volume) GetDeniedNames() []string {
+	if x != nil {
+		return x.DeniedNames
+	}
+	return nil
+}
+
+func (x *Volume) GetGroupKey() []byte {
+	if x != nil {
+		return x.GroupKey
+	}
+	return nil
+}
+
+func (x *Volume) GetCreatorGrant() *CreatorGrant {
+	if x != nil {
+		return x.CreatorGrant
+	}
+	return nil
+}
+
+func (x *Volume) GetGrantGroup() string {
+	if x != nil {
+		return x.GrantGroup
+	}
+	return ""
+}
+
+func (x *Volume) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *Volume) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_NONE
 }
 
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
@@ -1255,7 +1309,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\fpeople.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -1307,7 +1361,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
-	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xcf\x03\n" +
+	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xb2\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1325,7 +1379,14 @@ const file_cluster_proto_rawDesc = "" +
 	"purge_time\x18\x1e \x01(\x03R\tpurgeTime\x12$\n" +
 	"\x0eis_key_retired\x18Z \x01(\bR\fisKeyRetired\x120\n" +
 	"\x14needs_private_epochs\x18[ \x01(\bR\x12needsPrivateEpochs\x12(\n" +
-	"\x10is_key_renewable\x18\\ \x01(\bR\x0eisKeyRenewable\"\xee\x01\n" +
+	"\x10is_key_renewable\x18\\ \x01(\bR\x0eisKeyRenewable\x12!\n" +
+	"\fdenied_names\x18] \x03(\tR\vdeniedNames\x12\x1b\n" +
+	"\tgroup_key\x18^ \x01(\fR\bgroupKey\x12:\n" +
+	"\rcreator_grant\x18_ \x01(\v2\x15.blindfs.CreatorGrantR\fcreatorGrant\x12\x1f\n" +
+	"\vgrant_group\x18` \x01(\tR\n" +
+	"grantGroup\x12!\n" +
+	"\fis_suspended\x18a \x01(\bR\visSuspended\x12!\n" +
+	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\"\xee\x01\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1394,12 +1455,14 @@ var file_cluster_proto_goTypes = []any{
 	(*SessionSilences)(nil),         // 13: blindfs.SessionSilences
 	(*SessionSilences_Silence)(nil), // 14: blindfs.SessionSilences.Silence
 	(*Member)(nil),                  // 15: blindfs.Member
-	(*Quota)(nil),                   // 16: blindfs.Quota
-	(*QuotaSharesChange)(nil),       // 17: blindfs.QuotaSharesChange
-	(*MemberCommand)(nil),           // 18: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),         // 19: blindfs.SnapshotCommand
-	(*ShardRecovery)(nil),           // 20: blindfs.ShardRecovery
-	(*AuditEntry)(nil),              // 21: blindfs.AuditEntry
+	(*CreatorGrant)(nil),            // 16: blindfs.CreatorGrant
+	(Role)(0),                       // 17: blindfs.Role
+	(*Quota)(nil),                   // 18: blindfs.Quota
+	(*QuotaSharesChange)(nil),       // 19: blindfs.QuotaSharesChange
+	(*MemberCommand)(nil),           // 20: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),         // 21: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),           // 22: blindfs.ShardRecovery
+	(*AuditEntry)(nil),              // 23: blindfs.AuditEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1407,22 +1470,24 @@ var file_cluster_proto_depIdxs = []int32{
 	4,  // 2: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	5,  // 3: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
 	15, // 4: blindfs.Volume.members:type_name -> blindfs.Member
-	16, // 5: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	17, // 6: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
-	9,  // 7: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	3,  // 8: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	12, // 9: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	13, // 10: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
-	18, // 11: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	19, // 12: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	20, // 13: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	21, // 14: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
-	14, // 15: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 5: blindfs.Volume.creator_grant:type_name -> blindfs.CreatorGrant
+	17, // 6: blindfs.Volume.role:type_name -> blindfs.Role
+	18, // 7: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	19, // 8: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
+	9,  // 9: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 10: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	12, // 11: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	13, // 12: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
+	20, // 13: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	21, // 14: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	22, // 15: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	23, // 16: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
+	14, // 17: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1434,6 +1499,7 @@ func file_cluster_proto_init() {
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()
+	file_people_proto_init()
 	file_recovery_proto_init()
 	file_snapshot_proto_init()
 	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}

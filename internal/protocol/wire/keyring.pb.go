@@ -107,8 +107,15 @@ type KeyringRecord struct {
 	ExcludedDevices [][]byte `protobuf:"bytes,15,rep,name=excluded_devices,json=excludedDevices,proto3" json:"excluded_devices,omitempty"`
 	// Unless it is 0, sealed_previous_key is that of this epoch. The epochs since are void.
 	SealedKeyEpoch uint32 `protobuf:"varint,16,opt,name=sealed_key_epoch,json=sealedKeyEpoch,proto3" json:"sealed_key_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each group that is a member.
+	GroupHeads []*GroupHead `protobuf:"bytes,17,rep,name=group_heads,json=groupHeads,proto3" json:"group_heads,omitempty"`
+	// In an administrator's record: the member names that get no key, in ascending order.
+	DeniedNames []string `protobuf:"bytes,18,rep,name=denied_names,json=deniedNames,proto3" json:"denied_names,omitempty"`
+	// In a group's record, derived from its epoch key: the HPKE public key, and the signer of a renewal that follows.
+	GroupPublicKey  []byte `protobuf:"bytes,19,opt,name=group_public_key,json=groupPublicKey,proto3" json:"group_public_key,omitempty"`
+	GroupRenewalKey []byte `protobuf:"bytes,20,opt,name=group_renewal_key,json=groupRenewalKey,proto3" json:"group_renewal_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyringRecord) Reset() {
@@ -253,6 +260,95 @@ func (x *KeyringRecord) GetSealedKeyEpoch() uint32 {
 	return 0
 }
 
+func (x *KeyringRecord) GetGroupHeads() []*GroupHead {
+	if x != nil {
+		return x.GroupHeads
+	}
+	return nil
+}
+
+func (x *KeyringRecord) GetDeniedNames() []string {
+	if x != nil {
+		return x.DeniedNames
+	}
+	return nil
+}
+
+func (x *KeyringRecord) GetGroupPublicKey() []byte {
+	if x != nil {
+		return x.GroupPublicKey
+	}
+	return nil
+}
+
+func (x *KeyringRecord) GetGroupRenewalKey() []byte {
+	if x != nil {
+		return x.GroupRenewalKey
+	}
+	return nil
+}
+
+// GroupHead is the newest record of a group that the author of a volume's record has seen. Epoch 0 means none.
+type GroupHead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupKey      []byte                 `protobuf:"bytes,1,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupHead) Reset() {
+	*x = GroupHead{}
+	mi := &file_keyring_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupHead) ProtoMessage() {}
+
+func (x *GroupHead) ProtoReflect() protoreflect.Message {
+	mi := &file_keyring_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupHead.ProtoReflect.Descriptor instead.
+func (*GroupHead) Descriptor() ([]byte, []int) {
+	return file_keyring_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupHead) GetGroupKey() []byte {
+	if x != nil {
+		return x.GroupKey
+	}
+	return nil
+}
+
+func (x *GroupHead) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupHead) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // Approval gives a device a role in a volume. It is stored as its encoding followed by its Ed25519
 // signature. Under another signature context it is the offer in an invitation.
 type Approval struct {
@@ -272,13 +368,17 @@ type Approval struct {
 	RecipientHash []byte `protobuf:"bytes,9,opt,name=recipient_hash,json=recipientHash,proto3" json:"recipient_hash,omitempty"`
 	// Offers only.
 	ExpiryUnixSeconds int64 `protobuf:"varint,10,opt,name=expiry_unix_seconds,json=expiryUnixSeconds,proto3" json:"expiry_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These need feature level 3. The device may approve the person's other devices, in at most its own role.
+	IsPerson bool `protobuf:"varint,11,opt,name=is_person,json=isPerson,proto3" json:"is_person,omitempty"`
+	// The member is the group called member_name. device_key is the SHA-256 of its first record, and its recipient is empty.
+	IsGroup       bool `protobuf:"varint,12,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_keyring_proto_msgTypes[1]
+	mi := &file_keyring_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +390,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_keyring_proto_msgTypes[1]
+	mi := &file_keyring_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +403,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_keyring_proto_rawDescGZIP(), []int{1}
+	return file_keyring_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Approval) GetVersion() uint32 {
@@ -376,6 +476,20 @@ func (x *Approval) GetExpiryUnixSeconds() int64 {
 	return 0
 }
 
+func (x *Approval) GetIsPerson() bool {
+	if x != nil {
+		return x.IsPerson
+	}
+	return false
+}
+
+func (x *Approval) GetIsGroup() bool {
+	if x != nil {
+		return x.IsGroup
+	}
+	return false
+}
+
 // Member is one device of a member of a volume. Each message says which fields it carries.
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -391,7 +505,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_keyring_proto_msgTypes[2]
+	mi := &file_keyring_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +517,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_keyring_proto_msgTypes[2]
+	mi := &file_keyring_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +530,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_keyring_proto_rawDescGZIP(), []int{2}
+	return file_keyring_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetApproval() []byte {
@@ -473,7 +587,7 @@ type InvitationSecret struct {
 
 func (x *InvitationSecret) Reset() {
 	*x = InvitationSecret{}
-	mi := &file_keyring_proto_msgTypes[3]
+	mi := &file_keyring_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +599,7 @@ func (x *InvitationSecret) String() string {
 func (*InvitationSecret) ProtoMessage() {}
 
 func (x *InvitationSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_keyring_proto_msgTypes[3]
+	mi := &file_keyring_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +612,7 @@ func (x *InvitationSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvitationSecret.ProtoReflect.Descriptor instead.
 func (*InvitationSecret) Descriptor() ([]byte, []int) {
-	return file_keyring_proto_rawDescGZIP(), []int{3}
+	return file_keyring_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InvitationSecret) GetVersion() uint32 {
@@ -596,7 +710,7 @@ var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\xda\x04\n" +
+	"\rkeyring.proto\x12\ablindfs\"\x88\x06\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -618,7 +732,16 @@ const file_keyring_proto_rawDesc = "" +
 	"\n" +
 	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12)\n" +
 	"\x10excluded_devices\x18\x0f \x03(\fR\x0fexcludedDevices\x12(\n" +
-	"\x10sealed_key_epoch\x18\x10 \x01(\rR\x0esealedKeyEpoch\"\xca\x02\n" +
+	"\x10sealed_key_epoch\x18\x10 \x01(\rR\x0esealedKeyEpoch\x123\n" +
+	"\vgroup_heads\x18\x11 \x03(\v2\x12.blindfs.GroupHeadR\n" +
+	"groupHeads\x12!\n" +
+	"\fdenied_names\x18\x12 \x03(\tR\vdeniedNames\x12(\n" +
+	"\x10group_public_key\x18\x13 \x01(\fR\x0egroupPublicKey\x12*\n" +
+	"\x11group_renewal_key\x18\x14 \x01(\fR\x0fgroupRenewalKey\"R\n" +
+	"\tGroupHead\x12\x1b\n" +
+	"\tgroup_key\x18\x01 \x01(\fR\bgroupKey\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x82\x03\n" +
 	"\bApproval\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12\x14\n" +
@@ -633,7 +756,9 @@ const file_keyring_proto_rawDesc = "" +
 	"deviceName\x12%\n" +
 	"\x0erecipient_hash\x18\t \x01(\fR\rrecipientHash\x12.\n" +
 	"\x13expiry_unix_seconds\x18\n" +
-	" \x01(\x03R\x11expiryUnixSeconds\"y\n" +
+	" \x01(\x03R\x11expiryUnixSeconds\x12\x1b\n" +
+	"\tis_person\x18\v \x01(\bR\bisPerson\x12\x19\n" +
+	"\bis_group\x18\f \x01(\bR\aisGroup\"y\n" +
 	"\x06Member\x12\x1a\n" +
 	"\bapproval\x18\x01 \x01(\fR\bapproval\x12\x1c\n" +
 	"\trecipient\x18\x02 \x01(\tR\trecipient\x12\x14\n" +
@@ -679,21 +804,23 @@ func file_keyring_proto_rawDescGZIP() []byte {
 }
 
 var file_keyring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keyring_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keyring_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keyring_proto_goTypes = []any{
 	(Role)(0),                // 0: blindfs.Role
 	(*KeyringRecord)(nil),    // 1: blindfs.KeyringRecord
-	(*Approval)(nil),         // 2: blindfs.Approval
-	(*Member)(nil),           // 3: blindfs.Member
-	(*InvitationSecret)(nil), // 4: blindfs.InvitationSecret
+	(*GroupHead)(nil),        // 2: blindfs.GroupHead
+	(*Approval)(nil),         // 3: blindfs.Approval
+	(*Member)(nil),           // 4: blindfs.Member
+	(*InvitationSecret)(nil), // 5: blindfs.InvitationSecret
 }
 var file_keyring_proto_depIdxs = []int32{
-	0, // 0: blindfs.Approval.role:type_name -> blindfs.Role
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: blindfs.KeyringRecord.group_heads:type_name -> blindfs.GroupHead
+	0, // 1: blindfs.Approval.role:type_name -> blindfs.Role
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_keyring_proto_init() }
@@ -707,7 +834,7 @@ func file_keyring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keyring_proto_rawDesc), len(file_keyring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

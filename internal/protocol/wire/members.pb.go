@@ -400,7 +400,9 @@ type AddMembersRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// With all fields.
-	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The signer adds devices of its own person, for which any role is enough. It needs feature level 3.
+	IsOwnPerson   bool `protobuf:"varint,3,opt,name=is_own_person,json=isOwnPerson,proto3" json:"is_own_person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +451,13 @@ func (x *AddMembersRequest) GetMembers() []*Member {
 	return nil
 }
 
+func (x *AddMembersRequest) GetIsOwnPerson() bool {
+	if x != nil {
+		return x.IsOwnPerson
+	}
+	return false
+}
+
 // ListMembersRequest reads one page of devices, in order of device key.
 type ListMembersRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -457,8 +466,10 @@ type ListMembersRequest struct {
 	PageToken         []byte                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	IncludeRecipients bool                   `protobuf:"varint,4,opt,name=include_recipients,json=includeRecipients,proto3" json:"include_recipients,omitempty"`
 	IncludeGrants     bool                   `protobuf:"varint,5,opt,name=include_grants,json=includeGrants,proto3" json:"include_grants,omitempty"`
-	// Admits a writer. It needs feature level 3.
-	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// Admits a writer, if the key awaits a renewal that no other device has begun. It needs feature level 3.
+	IsRenewal bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// The volume is a group, whose members any enrolled device may list. It needs feature level 3.
+	IsGroup       bool `protobuf:"varint,7,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +542,13 @@ func (x *ListMembersRequest) GetIncludeGrants() bool {
 func (x *ListMembersRequest) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *ListMembersRequest) GetIsGroup() bool {
+	if x != nil {
+		return x.IsGroup
 	}
 	return false
 }
@@ -679,7 +697,9 @@ type StartEpochRequest struct {
 	// Only the signer and the recovery identity can decrypt their grants. It needs Volume.needs_private_epochs.
 	IsPrivate bool `protobuf:"varint,90,opt,name=is_private,json=isPrivate,proto3" json:"is_private,omitempty"`
 	// For a renewal: the writer's device key, followed by its signature of the record. It needs feature level 3.
-	RenewerProof  []byte `protobuf:"bytes,91,opt,name=renewer_proof,json=renewerProof,proto3" json:"renewer_proof,omitempty"`
+	RenewerProof []byte `protobuf:"bytes,91,opt,name=renewer_proof,json=renewerProof,proto3" json:"renewer_proof,omitempty"`
+	// The record's denied_names take effect, which they also do if the volume has some. It needs feature level 3.
+	ChangesWalls  bool `protobuf:"varint,92,opt,name=changes_walls,json=changesWalls,proto3" json:"changes_walls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +774,13 @@ func (x *StartEpochRequest) GetRenewerProof() []byte {
 		return x.RenewerProof
 	}
 	return nil
+}
+
+func (x *StartEpochRequest) GetChangesWalls() bool {
+	if x != nil {
+		return x.ChangesWalls
+	}
+	return false
 }
 
 type DeleteVolumeRequest struct {
@@ -1435,9 +1462,13 @@ type MemberCommand struct {
 	// The remaining commands need feature level 3.
 	DisableDevices *DisableDevicesRequest `protobuf:"bytes,91,opt,name=disable_devices,json=disableDevices,proto3" json:"disable_devices,omitempty"`
 	// One bounded step of the pending exposures.
-	ExposeKeys    bool `protobuf:"varint,92,opt,name=expose_keys,json=exposeKeys,proto3" json:"expose_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExposeKeys      bool                    `protobuf:"varint,92,opt,name=expose_keys,json=exposeKeys,proto3" json:"expose_keys,omitempty"`
+	InvitePerson    *Invitation             `protobuf:"bytes,93,opt,name=invite_person,json=invitePerson,proto3" json:"invite_person,omitempty"`
+	EnrolDevice     *EnrolDeviceRequest     `protobuf:"bytes,94,opt,name=enrol_device,json=enrolDevice,proto3" json:"enrol_device,omitempty"`
+	AddGrants       *AddGrantsRequest       `protobuf:"bytes,95,opt,name=add_grants,json=addGrants,proto3" json:"add_grants,omitempty"`
+	SetCreatorGrant *SetCreatorGrantRequest `protobuf:"bytes,96,opt,name=set_creator_grant,json=setCreatorGrant,proto3" json:"set_creator_grant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberCommand) Reset() {
@@ -1552,6 +1583,34 @@ func (x *MemberCommand) GetExposeKeys() bool {
 		return x.ExposeKeys
 	}
 	return false
+}
+
+func (x *MemberCommand) GetInvitePerson() *Invitation {
+	if x != nil {
+		return x.InvitePerson
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetEnrolDevice() *EnrolDeviceRequest {
+	if x != nil {
+		return x.EnrolDevice
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetAddGrants() *AddGrantsRequest {
+	if x != nil {
+		return x.AddGrants
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetSetCreatorGrant() *SetCreatorGrantRequest {
+	if x != nil {
+		return x.SetCreatorGrant
+	}
+	return nil
 }
 
 // FollowAccessCommand is a shard's command. It applies entries of the access log.
@@ -1858,10 +1917,11 @@ const file_members_proto_rawDesc = "" +
 	"device_key\x18Z \x01(\fR\tdeviceKey\"x\n" +
 	"\x17ListInvitationsResponse\x125\n" +
 	"\vinvitations\x18\x01 \x03(\v2\x13.blindfs.InvitationR\vinvitations\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"V\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"z\n" +
 	"\x11AddMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
-	"\amembers\x18\x02 \x03(\v2\x0f.blindfs.MemberR\amembers\"\xdd\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x0f.blindfs.MemberR\amembers\x12\"\n" +
+	"\ris_own_person\x18\x03 \x01(\bR\visOwnPerson\"\xf8\x01\n" +
 	"\x12ListMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x1d\n" +
@@ -1870,7 +1930,8 @@ const file_members_proto_rawDesc = "" +
 	"\x12include_recipients\x18\x04 \x01(\bR\x11includeRecipients\x12%\n" +
 	"\x0einclude_grants\x18\x05 \x01(\bR\rincludeGrants\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x06 \x01(\bR\tisRenewal\"h\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\x12\x19\n" +
+	"\bis_group\x18\a \x01(\bR\aisGroup\"h\n" +
 	"\x13ListMembersResponse\x12)\n" +
 	"\amembers\x18\x01 \x03(\v2\x0f.blindfs.MemberR\amembers\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x88\x02\n" +
@@ -1884,7 +1945,7 @@ const file_members_proto_rawDesc = "" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xce\x01\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"\xf3\x01\n" +
 	"\x11StartEpochRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12'\n" +
@@ -1892,7 +1953,8 @@ const file_members_proto_rawDesc = "" +
 	"\tapprovals\x18\x04 \x03(\fR\tapprovals\x12\x1d\n" +
 	"\n" +
 	"is_private\x18Z \x01(\bR\tisPrivate\x12#\n" +
-	"\rrenewer_proof\x18[ \x01(\fR\frenewerProof\"-\n" +
+	"\rrenewer_proof\x18[ \x01(\fR\frenewerProof\x12#\n" +
+	"\rchanges_walls\x18\\ \x01(\bR\fchangesWalls\"-\n" +
 	"\x13DeleteVolumeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\"0\n" +
 	"\x1aRevokeAdministratorRequest\x12\x12\n" +
@@ -1945,7 +2007,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\x94\x06\n" +
+	"\x0e_session_owner\"\x95\b\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -1961,7 +2023,12 @@ const file_members_proto_rawDesc = "" +
 	"\x0efinish_removal\x18Z \x01(\v2\x15.blindfs.AccessChangeR\rfinishRemoval\x12G\n" +
 	"\x0fdisable_devices\x18[ \x01(\v2\x1e.blindfs.DisableDevicesRequestR\x0edisableDevices\x12\x1f\n" +
 	"\vexpose_keys\x18\\ \x01(\bR\n" +
-	"exposeKeys\"F\n" +
+	"exposeKeys\x128\n" +
+	"\rinvite_person\x18] \x01(\v2\x13.blindfs.InvitationR\finvitePerson\x12>\n" +
+	"\fenrol_device\x18^ \x01(\v2\x1b.blindfs.EnrolDeviceRequestR\venrolDevice\x128\n" +
+	"\n" +
+	"add_grants\x18_ \x01(\v2\x19.blindfs.AddGrantsRequestR\taddGrants\x12K\n" +
+	"\x11set_creator_grant\x18` \x01(\v2\x1f.blindfs.SetCreatorGrantRequestR\x0fsetCreatorGrant\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +
@@ -2020,6 +2087,9 @@ var file_members_proto_goTypes = []any{
 	(*Member)(nil),                      // 28: blindfs.Member
 	(Role)(0),                           // 29: blindfs.Role
 	(*DisableDevicesRequest)(nil),       // 30: blindfs.DisableDevicesRequest
+	(*EnrolDeviceRequest)(nil),          // 31: blindfs.EnrolDeviceRequest
+	(*AddGrantsRequest)(nil),            // 32: blindfs.AddGrantsRequest
+	(*SetCreatorGrantRequest)(nil),      // 33: blindfs.SetCreatorGrantRequest
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
@@ -2042,12 +2112,16 @@ var file_members_proto_depIdxs = []int32{
 	12, // 17: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
 	18, // 18: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
 	30, // 19: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
-	18, // 20: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 20: blindfs.MemberCommand.invite_person:type_name -> blindfs.Invitation
+	31, // 21: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
+	32, // 22: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
+	33, // 23: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
+	18, // 24: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }

@@ -153,10 +153,12 @@ type DisableDevicesRequest struct {
 	MemberName string                 `protobuf:"bytes,1,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	// Each with its key and name.
 	Devices []*FindMemberDevicesResponse_Device `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
-	// Also closes the member's invitations in all volumes.
-	ClosesInvitations bool `protobuf:"varint,3,opt,name=closes_invitations,json=closesInvitations,proto3" json:"closes_invitations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Also disables every enrolled device of the name, and closes its invitations in all volumes.
+	IsWholePerson bool `protobuf:"varint,3,opt,name=is_whole_person,json=isWholePerson,proto3" json:"is_whole_person,omitempty"`
+	// Otherwise the devices that descend from the listed ones by enrolment are disabled too, except through these.
+	KeptDeviceKeys [][]byte `protobuf:"bytes,4,rep,name=kept_device_keys,json=keptDeviceKeys,proto3" json:"kept_device_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DisableDevicesRequest) Reset() {
@@ -203,11 +205,485 @@ func (x *DisableDevicesRequest) GetDevices() []*FindMemberDevicesResponse_Device
 	return nil
 }
 
-func (x *DisableDevicesRequest) GetClosesInvitations() bool {
+func (x *DisableDevicesRequest) GetIsWholePerson() bool {
 	if x != nil {
-		return x.ClosesInvitations
+		return x.IsWholePerson
 	}
 	return false
+}
+
+func (x *DisableDevicesRequest) GetKeptDeviceKeys() [][]byte {
+	if x != nil {
+		return x.KeptDeviceKeys
+	}
+	return nil
+}
+
+// Person is a name with its enrolled devices.
+type Person struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The root's approval of the device that has signed the first enrolment.
+	EnrollerApproval []byte `protobuf:"bytes,2,opt,name=enroller_approval,json=enrollerApproval,proto3" json:"enroller_approval,omitempty"`
+	// In the order of their enrolments, which are their `approval`. Only a reply has their recipients and is_disabled.
+	Devices []*Member `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
+	// The name has belonged to earlier devices, which are all disabled.
+	IsReenrolled  bool `protobuf:"varint,4,opt,name=is_reenrolled,json=isReenrolled,proto3" json:"is_reenrolled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Person) Reset() {
+	*x = Person{}
+	mi := &file_people_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Person) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Person) ProtoMessage() {}
+
+func (x *Person) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Person.ProtoReflect.Descriptor instead.
+func (*Person) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Person) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Person) GetEnrollerApproval() []byte {
+	if x != nil {
+		return x.EnrollerApproval
+	}
+	return nil
+}
+
+func (x *Person) GetDevices() []*Member {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Person) GetIsReenrolled() bool {
+	if x != nil {
+		return x.IsReenrolled
+	}
+	return false
+}
+
+// GetPersonRequest has one of its fields.
+type GetPersonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	DeviceKey     []byte                 `protobuf:"bytes,2,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPersonRequest) Reset() {
+	*x = GetPersonRequest{}
+	mi := &file_people_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPersonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPersonRequest) ProtoMessage() {}
+
+func (x *GetPersonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPersonRequest.ProtoReflect.Descriptor instead.
+func (*GetPersonRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetPersonRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GetPersonRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+// EnrolDeviceRequest adds a device to a person, and closes the invitation that it has redeemed.
+type EnrolDeviceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its enrolment and recipient.
+	Device *Member `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	// Only for the first device.
+	EnrollerApproval []byte `protobuf:"bytes,2,opt,name=enroller_approval,json=enrollerApproval,proto3" json:"enroller_approval,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EnrolDeviceRequest) Reset() {
+	*x = EnrolDeviceRequest{}
+	mi := &file_people_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrolDeviceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrolDeviceRequest) ProtoMessage() {}
+
+func (x *EnrolDeviceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrolDeviceRequest.ProtoReflect.Descriptor instead.
+func (*EnrolDeviceRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EnrolDeviceRequest) GetDevice() *Member {
+	if x != nil {
+		return x.Device
+	}
+	return nil
+}
+
+func (x *EnrolDeviceRequest) GetEnrollerApproval() []byte {
+	if x != nil {
+		return x.EnrollerApproval
+	}
+	return nil
+}
+
+// ListMissingGrantsRequest finds the keyrings in which a device lacks something that the caller may be able to give it.
+type ListMissingGrantsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// If it is set: the keyrings in which this device of the same person has an approval with is_person, and the first none.
+	// Otherwise: the volumes in which the device has a role through a group, but no grant.
+	ApprovedDeviceKey []byte `protobuf:"bytes,2,opt,name=approved_device_key,json=approvedDeviceKey,proto3" json:"approved_device_key,omitempty"`
+	// The last name of the previous page.
+	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Without approved_device_key: unless it is empty, only the volumes of this group.
+	GroupKey      []byte `protobuf:"bytes,4,opt,name=group_key,json=groupKey,proto3" json:"group_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingGrantsRequest) Reset() {
+	*x = ListMissingGrantsRequest{}
+	mi := &file_people_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingGrantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingGrantsRequest) ProtoMessage() {}
+
+func (x *ListMissingGrantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingGrantsRequest.ProtoReflect.Descriptor instead.
+func (*ListMissingGrantsRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListMissingGrantsRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *ListMissingGrantsRequest) GetApprovedDeviceKey() []byte {
+	if x != nil {
+		return x.ApprovedDeviceKey
+	}
+	return nil
+}
+
+func (x *ListMissingGrantsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListMissingGrantsRequest) GetGroupKey() []byte {
+	if x != nil {
+		return x.GroupKey
+	}
+	return nil
+}
+
+type ListMissingGrantsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty after the last.
+	Volumes       []*ListMissingGrantsResponse_Volume `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingGrantsResponse) Reset() {
+	*x = ListMissingGrantsResponse{}
+	mi := &file_people_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingGrantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingGrantsResponse) ProtoMessage() {}
+
+func (x *ListMissingGrantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingGrantsResponse.ProtoReflect.Descriptor instead.
+func (*ListMissingGrantsResponse) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListMissingGrantsResponse) GetVolumes() []*ListMissingGrantsResponse_Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+// AddGrantsRequest gives the current key to devices that have a role through a group.
+type AddGrantsRequest struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Volume        uint64                    `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	KeyEpoch      uint32                    `protobuf:"varint,2,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	Grants        []*AddGrantsRequest_Grant `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddGrantsRequest) Reset() {
+	*x = AddGrantsRequest{}
+	mi := &file_people_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddGrantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddGrantsRequest) ProtoMessage() {}
+
+func (x *AddGrantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddGrantsRequest.ProtoReflect.Descriptor instead.
+func (*AddGrantsRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AddGrantsRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *AddGrantsRequest) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *AddGrantsRequest) GetGrants() []*AddGrantsRequest_Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// CreatorGrant lets the members of a group create volumes.
+type CreatorGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The root's approval of a creator, and that one's approval of the group's first renewal key. The recipient_hash of the
+	// second is that of recovery_recipient.
+	Approvals         [][]byte `protobuf:"bytes,1,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	RecoveryRecipient string   `protobuf:"bytes,2,opt,name=recovery_recipient,json=recoveryRecipient,proto3" json:"recovery_recipient,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CreatorGrant) Reset() {
+	*x = CreatorGrant{}
+	mi := &file_people_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreatorGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreatorGrant) ProtoMessage() {}
+
+func (x *CreatorGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreatorGrant.ProtoReflect.Descriptor instead.
+func (*CreatorGrant) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CreatorGrant) GetApprovals() [][]byte {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+func (x *CreatorGrant) GetRecoveryRecipient() string {
+	if x != nil {
+		return x.RecoveryRecipient
+	}
+	return ""
+}
+
+type SetCreatorGrantRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Absent to withdraw it.
+	Grant         *CreatorGrant `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCreatorGrantRequest) Reset() {
+	*x = SetCreatorGrantRequest{}
+	mi := &file_people_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCreatorGrantRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCreatorGrantRequest) ProtoMessage() {}
+
+func (x *SetCreatorGrantRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCreatorGrantRequest.ProtoReflect.Descriptor instead.
+func (*SetCreatorGrantRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetCreatorGrantRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *SetCreatorGrantRequest) GetGrant() *CreatorGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
 }
 
 type FindMemberDevicesResponse_Device struct {
@@ -224,7 +700,7 @@ type FindMemberDevicesResponse_Device struct {
 
 func (x *FindMemberDevicesResponse_Device) Reset() {
 	*x = FindMemberDevicesResponse_Device{}
-	mi := &file_people_proto_msgTypes[3]
+	mi := &file_people_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +712,7 @@ func (x *FindMemberDevicesResponse_Device) String() string {
 func (*FindMemberDevicesResponse_Device) ProtoMessage() {}
 
 func (x *FindMemberDevicesResponse_Device) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[3]
+	mi := &file_people_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,11 +763,116 @@ func (x *FindMemberDevicesResponse_Device) GetOtherMemberName() string {
 	return ""
 }
 
+type ListMissingGrantsResponse_Volume struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// That of the approved device, or of the group.
+	Approval      []byte `protobuf:"bytes,2,opt,name=approval,proto3" json:"approval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingGrantsResponse_Volume) Reset() {
+	*x = ListMissingGrantsResponse_Volume{}
+	mi := &file_people_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingGrantsResponse_Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingGrantsResponse_Volume) ProtoMessage() {}
+
+func (x *ListMissingGrantsResponse_Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingGrantsResponse_Volume.ProtoReflect.Descriptor instead.
+func (*ListMissingGrantsResponse_Volume) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *ListMissingGrantsResponse_Volume) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListMissingGrantsResponse_Volume) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
+}
+
+type AddGrantsRequest_Grant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeviceKey     []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	Grant         []byte                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddGrantsRequest_Grant) Reset() {
+	*x = AddGrantsRequest_Grant{}
+	mi := &file_people_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddGrantsRequest_Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddGrantsRequest_Grant) ProtoMessage() {}
+
+func (x *AddGrantsRequest_Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddGrantsRequest_Grant.ProtoReflect.Descriptor instead.
+func (*AddGrantsRequest_Grant) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *AddGrantsRequest_Grant) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
+}
+
+func (x *AddGrantsRequest_Grant) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 var File_people_proto protoreflect.FileDescriptor
 
 const file_people_proto_rawDesc = "" +
 	"\n" +
-	"\fpeople.proto\x12\ablindfs\"Z\n" +
+	"\fpeople.proto\x12\ablindfs\x1a\rkeyring.proto\"Z\n" +
 	"\x18FindMemberDevicesRequest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x12\x1d\n" +
@@ -308,12 +889,50 @@ const file_people_proto_rawDesc = "" +
 	"\x0erecipient_hash\x18\x03 \x01(\fR\rrecipientHash\x12\x1f\n" +
 	"\vis_disabled\x18\x04 \x01(\bR\n" +
 	"isDisabled\x12*\n" +
-	"\x11other_member_name\x18\x05 \x01(\tR\x0fotherMemberName\"\xac\x01\n" +
+	"\x11other_member_name\x18\x05 \x01(\tR\x0fotherMemberName\"\xcf\x01\n" +
 	"\x15DisableDevicesRequest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x12C\n" +
-	"\adevices\x18\x02 \x03(\v2).blindfs.FindMemberDevicesResponse.DeviceR\adevices\x12-\n" +
-	"\x12closes_invitations\x18\x03 \x01(\bR\x11closesInvitationsB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\adevices\x18\x02 \x03(\v2).blindfs.FindMemberDevicesResponse.DeviceR\adevices\x12&\n" +
+	"\x0fis_whole_person\x18\x03 \x01(\bR\risWholePerson\x12(\n" +
+	"\x10kept_device_keys\x18\x04 \x03(\fR\x0ekeptDeviceKeys\"\x99\x01\n" +
+	"\x06Person\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x11enroller_approval\x18\x02 \x01(\fR\x10enrollerApproval\x12)\n" +
+	"\adevices\x18\x03 \x03(\v2\x0f.blindfs.MemberR\adevices\x12#\n" +
+	"\ris_reenrolled\x18\x04 \x01(\bR\fisReenrolled\"E\n" +
+	"\x10GetPersonRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x02 \x01(\fR\tdeviceKey\"j\n" +
+	"\x12EnrolDeviceRequest\x12'\n" +
+	"\x06device\x18\x01 \x01(\v2\x0f.blindfs.MemberR\x06device\x12+\n" +
+	"\x11enroller_approval\x18\x02 \x01(\fR\x10enrollerApproval\"\x9c\x01\n" +
+	"\x18ListMissingGrantsRequest\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12.\n" +
+	"\x13approved_device_key\x18\x02 \x01(\fR\x11approvedDeviceKey\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x12\x1b\n" +
+	"\tgroup_key\x18\x04 \x01(\fR\bgroupKey\"\x9a\x01\n" +
+	"\x19ListMissingGrantsResponse\x12C\n" +
+	"\avolumes\x18\x01 \x03(\v2).blindfs.ListMissingGrantsResponse.VolumeR\avolumes\x1a8\n" +
+	"\x06Volume\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bapproval\x18\x02 \x01(\fR\bapproval\"\xbe\x01\n" +
+	"\x10AddGrantsRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
+	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x127\n" +
+	"\x06grants\x18\x03 \x03(\v2\x1f.blindfs.AddGrantsRequest.GrantR\x06grants\x1a<\n" +
+	"\x05Grant\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\fR\x05grant\"[\n" +
+	"\fCreatorGrant\x12\x1c\n" +
+	"\tapprovals\x18\x01 \x03(\fR\tapprovals\x12-\n" +
+	"\x12recovery_recipient\x18\x02 \x01(\tR\x11recoveryRecipient\"[\n" +
+	"\x16SetCreatorGrantRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12+\n" +
+	"\x05grant\x18\x02 \x01(\v2\x15.blindfs.CreatorGrantR\x05grantB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_people_proto_rawDescOnce sync.Once
@@ -327,21 +946,37 @@ func file_people_proto_rawDescGZIP() []byte {
 	return file_people_proto_rawDescData
 }
 
-var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_people_proto_goTypes = []any{
 	(*FindMemberDevicesRequest)(nil),         // 0: blindfs.FindMemberDevicesRequest
 	(*FindMemberDevicesResponse)(nil),        // 1: blindfs.FindMemberDevicesResponse
 	(*DisableDevicesRequest)(nil),            // 2: blindfs.DisableDevicesRequest
-	(*FindMemberDevicesResponse_Device)(nil), // 3: blindfs.FindMemberDevicesResponse.Device
+	(*Person)(nil),                           // 3: blindfs.Person
+	(*GetPersonRequest)(nil),                 // 4: blindfs.GetPersonRequest
+	(*EnrolDeviceRequest)(nil),               // 5: blindfs.EnrolDeviceRequest
+	(*ListMissingGrantsRequest)(nil),         // 6: blindfs.ListMissingGrantsRequest
+	(*ListMissingGrantsResponse)(nil),        // 7: blindfs.ListMissingGrantsResponse
+	(*AddGrantsRequest)(nil),                 // 8: blindfs.AddGrantsRequest
+	(*CreatorGrant)(nil),                     // 9: blindfs.CreatorGrant
+	(*SetCreatorGrantRequest)(nil),           // 10: blindfs.SetCreatorGrantRequest
+	(*FindMemberDevicesResponse_Device)(nil), // 11: blindfs.FindMemberDevicesResponse.Device
+	(*ListMissingGrantsResponse_Volume)(nil), // 12: blindfs.ListMissingGrantsResponse.Volume
+	(*AddGrantsRequest_Grant)(nil),           // 13: blindfs.AddGrantsRequest.Grant
+	(*Member)(nil),                           // 14: blindfs.Member
 }
 var file_people_proto_depIdxs = []int32{
-	3, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	3, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	11, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	11, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	14, // 2: blindfs.Person.devices:type_name -> blindfs.Member
+	14, // 3: blindfs.EnrolDeviceRequest.device:type_name -> blindfs.Member
+	12, // 4: blindfs.ListMissingGrantsResponse.volumes:type_name -> blindfs.ListMissingGrantsResponse.Volume
+	13, // 5: blindfs.AddGrantsRequest.grants:type_name -> blindfs.AddGrantsRequest.Grant
+	9,  // 6: blindfs.SetCreatorGrantRequest.grant:type_name -> blindfs.CreatorGrant
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_people_proto_init() }
@@ -349,13 +984,14 @@ func file_people_proto_init() {
 	if File_people_proto != nil {
 		return
 	}
+	file_keyring_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_people_proto_rawDesc), len(file_people_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,3 +139,9 @@ func (*FindDevicesRequest) EstimateResponseMemory() int64 { return pageMemory }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*FindMemberDevicesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*GetPersonRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListMissingGrantsRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -283,7 +283,7 @@ func TestEveryMethodEnforcesVolumeState(t *testing.T) {
 				c := newCaller(t, cluster, config)
 				for _, p := range listProbes(volume.Id) {
 					if p.lowest >= reader {
-						isAdmitted := state == "deleted" && index == ownerIndex && slices.Contains(revocationMethods, p.methodName)
+						isAdmitted := state == "deleted" && (index == ownerIndex && slices.Contains(revocationMethods, p.methodName) || index != revokedIndex && p.methodName == "AddGrants")
 						err := p.send(c, c.session)
 						isDenied := errors.Is(err, errcode.PermissionDenied) || p.methodName == "GetVolume" && errors.Is(err, errcode.NotFound) && index != revokedIndex
 						assert.Equal(t, !isAdmitted, isDenied, "%s by member %d of a %s volume: %v", p.methodName, index, state, err)

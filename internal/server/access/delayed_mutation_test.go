@@ -216,6 +216,11 @@ func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
 		_, disableErr := administrator.Disable(ctx, "leaver", member.DisableOptions{})
 		require.NoError(t, disableErr)
 		cluster.AddMember(administrator, "volume", "leaver", wire.Role_WRITER)
+		cluster.AddPersonDevice(administrator, "alice", "laptop")
+		require.NoError(t, administrator.CreateGroup(ctx, "partners"))
+		for _, isAllowed := range []bool{true, false} {
+			require.NoError(t, administrator.SetCreationAllowed(ctx, "partners", isAllowed))
+		}
 		resendRequests()
 
 		deleteVolume("volume", id, false)

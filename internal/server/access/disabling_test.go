@@ -51,11 +51,22 @@ func (l *requestLog) observe(_ *simcluster.Node, _ rpc.Peer, request rpc.Message
 			l.grants = append(l.grants, bytes.Clone(grant.Grant))
 		}
 	}
+	if added, ok := request.(*wire.AddGrantsRequest); ok {
+		for _, grant := range added.Grants {
+			l.grants = append(l.grants, bytes.Clone(grant.Grant))
+		}
+	}
 	if added, ok := request.(interface{ GetMembers() []*wire.Member }); ok {
 		for _, added := range added.GetMembers() {
 			l.grants = append(l.grants, bytes.Clone(added.Grant))
 		}
 	}
+}
+
+func (l *requestLog) listGrants() [][]byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.grants)
 }
 
 // takeSealed returns the ciphertexts since the last call.
@@ -66,17 +77,15 @@ func (l *requestLog) takeSealed() (sealed [][]byte) {
 	return sealed
 }
 
-// findNewestEpoch returns the newest epoch of a volume whose key identity can decrypt from any grant.
-func (l *requestLog) findNewestEpoch(t *testing.T, operator *client.Client, name string, config client.Config) uint32 {
+// findNewestEpoch returns the newest epoch of a volume whose key the identity, or group, can decrypt from any grant.
+func (l *requestLog) findNewestEpoch(t *testing.T, operator *client.Client, name string, config client.Config, group *keyring.Keyring) uint32 {
 	volume, err := operator.FetchVolume(t.Context(), name)
 	require.NoError(t, err)
-	l.mutex.Lock()
-	grants := slices.Clone(l.grants)
-	l.mutex.Unlock()
+	grants := l.listGrants()
 	for _, signed := range slices.Backward(volume.Keyring) {
 		record, err := chain.DecodeRecord(signed)
 		require.NoError(t, err)
-		if slices.ContainsFunc(grants, func(grant []byte) bool { return keyring.IsGrantOf(record, grant, config.Identity) }) {
+		if slices.ContainsFunc(grants, func(grant []byte) bool { return keyring.IsGrantOf(record, grant, config.Identity, group) }) {
 			return record.Epoch
 		}
 	}
@@ -145,7 +154,7 @@ func TestWritersReplaceKeyOfDisabledDevice(t *testing.T) {
 
 				time.Sleep(2 * time.Second) // The shard releases the lock of the ended session.
 				require.NoError(t, change(ctx, writerVolume, file))
-				requireUnreadable(t, cluster, log.takeSealed(), log.findNewestEpoch(t, operator, volumeName, leaverConfig))
+				requireUnreadable(t, cluster, log.takeSealed(), log.findNewestEpoch(t, operator, volumeName, leaverConfig, nil))
 				_, err = readFile(t, openVolume(t, reader), file)
 				require.NoError(t, err)
 			})

@@ -222,6 +222,26 @@ func runWorkload(t *testing.T, cluster *simcluster.Cluster) {
 	require.Error(t, err)
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch"}, &stream))
 	runFeatureLevel1Workload(t, cluster, administrator, file)
+	runPeopleWorkload(t, cluster, administrator)
+}
+
+// runPeopleWorkload continues runWorkload with people, a group, a wall and a renewal.
+func runPeopleWorkload(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client) {
+	ctx := t.Context()
+	alice, _ := cluster.AddPersonDevice(administrator, "alice", "alice-laptop")
+	cluster.AddPersonDevice(administrator, "bob", "bob-laptop")
+	require.NoError(t, administrator.CreateGroup(ctx, groupName))
+	require.NoError(t, administrator.AddToGroup(ctx, groupName, []string{"alice", "bob"}, false))
+	require.NoError(t, administrator.SetCreationAllowed(ctx, groupName, true))
+	require.NoError(t, alice.CreateVolume(ctx, "matter"))
+	require.NoError(t, alice.GrantGroup(ctx, "matter", groupName, wire.Role_WRITER))
+	_, err := alice.Deny(ctx, "matter", "bob")
+	require.NoError(t, err)
+	cluster.AddPersonDevice(administrator, "carol", "carol-laptop")
+	require.NoError(t, administrator.AddToGroup(ctx, groupName, []string{"carol"}, false))
+	cluster.AddPersonDevice(alice, "alice", "alice-desktop")
+	disableMember(t, administrator, "carol")
+	require.NoError(t, alice.ReplaceRetiredKey(ctx, "matter"))
 }
 
 // runFeatureLevel1Workload continues runWorkload with snapshots, read leases, quotas and shards on different servers.

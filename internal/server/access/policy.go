@@ -17,7 +17,7 @@ const (
 	ScopeRescue                // cluster administrators, even while the cluster group has no quorum
 	ScopeCluster               // cluster administrators
 	ScopeVolume                // devices with Requirement.Role in Requirement.Volume
-	ScopeEnrolled              // devices with a role in some volume
+	ScopeEnrolled              // devices of a person, or with a role in some volume
 	ScopeAny                   // every certified client; the handler or Requirement.Session restricts it
 )
 
@@ -147,10 +147,8 @@ func listRules() []rule {
 		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
 			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
 		}),
-		newScopeRule(wire.CreateVolume, ScopeCluster),
 		newScopeRule(wire.RevokeAdministrator, ScopeCluster),
-		newScopeRule(wire.FindMemberDevices, ScopeCluster),
-		newScopeRule(wire.DisableDevices, ScopeCluster),
+		newScopeRule(wire.SetCreatorGrant, ScopeCluster),
 		newScopeRule(wire.ReadChanges, ScopeCluster),
 		newScopeRule(wire.ListGroup, ScopeCluster),
 		newScopeRule(wire.ResolveFragments, ScopeCluster),
@@ -165,6 +163,15 @@ func listRules() []rule {
 		newScopeRule(wire.GetVolume, ScopeEnrolled),
 		newScopeRule(wire.ListVolumes, ScopeEnrolled),
 		newScopeRule(wire.FindDevices, ScopeEnrolled),
+		// The handlers restrict these to the caller's own person and groups.
+		newScopeRule(wire.CreateVolume, ScopeEnrolled),
+		newScopeRule(wire.FindMemberDevices, ScopeEnrolled),
+		newScopeRule(wire.DisableDevices, ScopeEnrolled),
+		newScopeRule(wire.InvitePerson, ScopeEnrolled),
+		newScopeRule(wire.ListPersonInvitations, ScopeEnrolled),
+		newScopeRule(wire.EnrolDevice, ScopeEnrolled),
+		newScopeRule(wire.GetPerson, ScopeEnrolled),
+		newScopeRule(wire.ListMissingGrants, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
 		newScopeRule(wire.GetReceiptKey, ScopeAny),
 		newScopeRule(wire.BeginMutation, ScopeAny),
@@ -235,8 +242,21 @@ func listRules() []rule {
 		newRoleRule(wire.CreateInvitation, admin),
 		newRevocationRule(wire.ListInvitations),
 		newRevocationRule(wire.CancelInvitations),
-		newRevocationRule(wire.AddMembers),
-		newRule(wire.ListMembers, func(r *wire.ListMembersRequest) Requirement { return getEpochRequirement(r.Volume, r.IsRenewal) }),
+		newRule(wire.AddMembers, func(r *wire.AddMembersRequest) Requirement {
+			if r.IsOwnPerson {
+				return Requirement{Scope: ScopeVolume, Role: reader, Volume: r.Volume, AllowsDeletedVolume: true}
+			}
+			return getEpochRequirement(r.Volume, false)
+		}),
+		newRule(wire.AddGrants, func(r *wire.AddGrantsRequest) Requirement {
+			return Requirement{Scope: ScopeVolume, Role: reader, Volume: r.Volume, AllowsDeletedVolume: true}
+		}),
+		newRule(wire.ListMembers, func(r *wire.ListMembersRequest) Requirement {
+			if r.IsGroup && !r.IsRenewal && !r.IncludeGrants {
+				return Requirement{Scope: ScopeEnrolled} // The handler checks that it is a group.
+			}
+			return getEpochRequirement(r.Volume, r.IsRenewal)
+		}),
 		newRule(wire.StageGrants, func(r *wire.StageGrantsRequest) Requirement { return getEpochRequirement(r.Volume, r.IsRenewal) }),
 		newRule(wire.StartEpoch, func(r *wire.StartEpochRequest) Requirement {
 			return getEpochRequirement(r.Volume, len(r.RenewerProof) > 0)

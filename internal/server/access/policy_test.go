@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"maps"
 	"os"
@@ -95,6 +96,13 @@ func newSessionProbe[Request, Response any](method *rpc.Method[Request, Response
 	}}
 }
 
+// signStatement returns an expired offer, or an enrolment without a recipient.
+func signStatement(kind chain.Kind, name string) []byte {
+	publicKey, key, _ := ed25519.GenerateKey(nil)
+	signed, _ := chain.Sign(kind, &wire.Approval{Version: format.Version, MemberName: name, Role: wire.Role_READER, DeviceKey: publicKey, Signer: publicKey}, key)
+	return signed
+}
+
 // listProbes returns requests that are incomplete wherever they would otherwise change something, so an
 // authorized caller gets some error other than PermissionDenied.
 func listProbes(volume uint64) []probe {
@@ -118,8 +126,13 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.CreateVolume, clusterAdministrator, &wire.Volume{}),
 		newProbe(wire.SetQuota, clusterAdministrator, &wire.Quota{Volume: volume}),
 		newProbe(wire.RevokeAdministrator, clusterAdministrator, &wire.RevokeAdministratorRequest{}),
-		newProbe(wire.FindMemberDevices, clusterAdministrator, &wire.FindMemberDevicesRequest{}),
-		newProbe(wire.DisableDevices, clusterAdministrator, &wire.DisableDevicesRequest{}),
+		newProbe(wire.FindMemberDevices, clusterAdministrator, &wire.FindMemberDevicesRequest{MemberName: "unknown"}),
+		newProbe(wire.DisableDevices, clusterAdministrator, &wire.DisableDevicesRequest{MemberName: "unknown"}),
+		newProbe(wire.ListPersonInvitations, clusterAdministrator, &wire.InvitationQuery{MemberName: "unknown"}),
+		newProbe(wire.InvitePerson, clusterAdministrator, &wire.Invitation{Offer: signStatement(chain.KindOffer, "unknown")}),
+		newProbe(wire.EnrolDevice, clusterAdministrator, &wire.EnrolDeviceRequest{Device: &wire.Member{Approval: signStatement(chain.KindEnrolment, "unknown")}}),
+		newProbe(wire.SetCreatorGrant, clusterAdministrator, &wire.SetCreatorGrantRequest{}),
+		newProbe(wire.ListVolumes, clusterAdministrator, &wire.ListVolumesRequest{DeviceKey: make([]byte, ed25519.PublicKeySize)}),
 		newProbe(wire.ReadAudit, clusterAdministrator, &wire.ReadAuditRequest{}),
 		newProbe(wire.ExportDirectory, clusterAdministrator, &wire.ExportDirectoryRequest{}),
 		newProbe(wire.RestoreEntries, clusterAdministrator, &wire.RestoreEntriesRequest{}),
@@ -165,6 +178,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.ListChangedKeys, reader, &wire.ListChangedKeysRequest{Volume: volume}),
 		newProbe(wire.ListSnapshots, reader, &wire.ListSnapshotsRequest{Volume: volume}),
 		newProbe(wire.ListTrash, reader, &wire.ListTrashRequest{Volume: volume}),
+		newProbe(wire.AddGrants, reader, &wire.AddGrantsRequest{Volume: volume}),
 		newProbe(wire.GetQuota, reader, &wire.Quota{Volume: volume}),
 		newProbe(wire.Lookup, reader, &wire.LookupRequest{Volume: volume}),
 		newProbe(wire.SkipHole, reader, &wire.SkipHoleRequest{Volume: volume}),
@@ -204,6 +218,8 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.GetCapacity, outsider, empty),
 		newProbe(wire.GetServiceTime, outsider, empty),
 		newProbe(wire.FindDevices, outsider, &wire.FindDevicesRequest{DeviceKeys: [][]byte{{}}}),
+		newProbe(wire.GetPerson, outsider, &wire.GetPersonRequest{}),
+		newProbe(wire.ListMissingGrants, outsider, &wire.ListMissingGrantsRequest{}),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),
 		newSessionProbe(wire.RenewSession, outsider, func(id operation) *wire.SessionRequest { return &wire.SessionRequest{Id: id.Session} }),

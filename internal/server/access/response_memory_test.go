@@ -24,7 +24,7 @@ func TestEveryResponseWithAListHasAnEstimate(t *testing.T) {
 		"GetCluster": true, "GetStatus": true, "GetConsensusStatus": true, "GetMetaStats": true, "GetStorageStats": true,
 		"SyncMetaCredentials": true, "SyncStorageCredentials": true,
 		// A certificate chain is small.
-		"CreateInvitation": true, "RedeemInvitation": true, "RenewMemberCertificate": true,
+		"CreateInvitation": true, "InvitePerson": true, "RedeemInvitation": true, "RenewMemberCertificate": true,
 		// It reports at most 16 fragmented pages, and a combiner's next grant.
 		"Commit": true,
 		// A grant shares the memory of the file's queue, and a request waits for it for seconds.

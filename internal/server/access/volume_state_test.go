@@ -82,6 +82,7 @@ func TestEveryMethodEnforcesRoleInDeletedVolume(t *testing.T) {
 		// A running fsck or backup may finish.
 		wire.Get.Name(): clusterAdministrator, wire.ListInodes.Name(): clusterAdministrator,
 		wire.DeleteVolume.Name(): volumeAdministrator, wire.EndDeletion.Name(): volumeAdministrator,
+		wire.AddGrants.Name(): reader, // An undeletion restores all roles.
 		// These are the steps of a revocation.
 		wire.ListInvitations.Name(): volumeAdministrator, wire.CancelInvitations.Name(): volumeAdministrator, wire.AddMembers.Name(): volumeAdministrator,
 		wire.ListMembers.Name(): volumeAdministrator, wire.StageGrants.Name(): volumeAdministrator, wire.StartEpoch.Name(): volumeAdministrator,
@@ -114,6 +115,7 @@ func TestEveryMethodEnforcesRoleInPurgedVolume(t *testing.T) {
 		wire.GetVolume.Name(): clusterAdministrator, wire.Get.Name(): clusterAdministrator, wire.ListInodes.Name(): clusterAdministrator,
 		wire.ListInvitations.Name(): clusterAdministrator, wire.CancelInvitations.Name(): clusterAdministrator, wire.AddMembers.Name(): clusterAdministrator,
 		wire.ListMembers.Name(): clusterAdministrator, wire.StageGrants.Name(): clusterAdministrator, wire.StartEpoch.Name(): clusterAdministrator,
+		wire.AddGrants.Name(): clusterAdministrator,
 		// They change nothing, and must answer a resent request although no role remains.
 		wire.DeleteVolume.Name(): revoked, wire.EndDeletion.Name(): revoked,
 	}

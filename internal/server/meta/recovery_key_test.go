@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -73,7 +74,7 @@ func TestShardAcceptsNoDataWhoseKeyItsServersCannotCopy(t *testing.T) {
 // openStoredGrant opens the keyring as a device would that can read the servers' disks.
 func (s *recoveryScenario) openStoredGrant(device client.Config) error {
 	key := device.Identity.VerifyingKey()
-	volume, err := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: simcluster.VolumeName, DeviceKey: key[:]})
+	volume, err := metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: simcluster.VolumeName, DeviceKey: key[:], SupportsRenewals: true})
 	require.NoError(s, err)
 	_, err = keyring.Open(simcluster.VolumeName, volume, device.Identity, device.Trust)
 	return err
@@ -121,5 +122,52 @@ func TestDeviceWhoseRevocationWasLostGetsNoKeyOfNewData(t *testing.T) {
 		require.NoError(t, err)
 		s.writeFile("confirmed")
 		s.requireFiles(s.volume, s.files)
+	})
+}
+
+func TestPersonWhoseRemovalFromGroupWasLostGetsNoKeyOfNewData(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, s := t.Context(), newRecoveryScenario(t, cluster, 0)
+		s.connect()
+		leaver, _ := cluster.AddPersonDevice(s.admin, "leaver", "leaver")
+		kept, _ := cluster.AddPersonDevice(s.admin, "kept", "kept")
+		require.NoError(t, s.admin.CreateGroup(ctx, "team"))
+		require.NoError(t, s.admin.AddToGroup(ctx, "team", []string{"leaver", "kept"}, false))
+		require.NoError(t, s.admin.GrantGroup(ctx, simcluster.VolumeName, "team", wire.Role_WRITER))
+		leaverGroup, err := leaver.OpenKeyring(ctx, "group:team")
+		require.NoError(t, err)
+		requireNoKey := func() {
+			volume, err := s.admin.FetchVolume(ctx, simcluster.VolumeName)
+			require.NoError(t, err)
+			record, err := chain.DecodeRecord(volume.Keyring[volume.KeyEpoch-1])
+			require.NoError(t, err)
+			page, err := metaclient.Call(ctx, s.admin.Meta(), format.ClusterGroup, wire.ListMembers, &wire.ListMembersRequest{Volume: volume.Id, KeyEpoch: volume.KeyEpoch, IncludeGrants: true})
+			require.NoError(t, err)
+			for _, member := range page.Members {
+				require.False(t, keyring.IsGrantOf(record, member.Grant, leaver.Config().Identity, leaverGroup))
+			}
+			require.ErrorIs(t, s.openStoredGrant(*leaver.Config()), errcode.PermissionDenied)
+		}
+		time.Sleep(5 * time.Second)
+		cluster.Meta[0].Crash()
+		require.NoError(t, s.admin.RemoveFromGroup(ctx, "team", []string{"leaver"}))
+		cluster.Meta[1].Crash()
+		cluster.Meta[2].Crash()
+		s.forceRejoin(cluster.Meta[1:])
+		s.writeFile("private")
+		requireNoKey()
+
+		confirm := func(name string) error {
+			return backup.ConfirmMembers(ctx, s.admin, name, func([]*wire.Approval) error { return nil })
+		}
+		require.ErrorContains(t, confirm(simcluster.VolumeName), `"group:team" is not confirmed`)
+		require.NoError(t, s.admin.RemoveFromGroup(ctx, "team", []string{"leaver"}))
+		require.NoError(t, confirm("group:team"))
+		require.NoError(t, confirm(simcluster.VolumeName))
+		s.volume, err = kept.OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		s.writeFile("confirmed")
+		s.requireFiles(s.volume, s.files)
+		requireNoKey()
 	})
 }

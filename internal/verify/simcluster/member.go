@@ -42,3 +42,14 @@ func (c *Cluster) AddMember(administrator *client.Client, volume, name string, r
 	require.NoError(c.t, err)
 	return c.Dial(name+"-unused", func(dialed *client.Config) { *dialed = config }), config
 }
+
+// AddPersonDevice lets inviter enrol a new device of the person called name. The device and its host are called host.
+func (c *Cluster) AddPersonDevice(inviter *client.Client, name, host string) (*client.Client, client.Config) {
+	invitation, err := inviter.InvitePerson(context.Background(), name, time.Hour)
+	require.NoError(c.t, err)
+	config, err := c.Join(host, invitation)
+	require.NoError(c.t, err)
+	_, err = inviter.ApprovePerson(context.Background(), name, config.Identity.Fingerprint())
+	require.NoError(c.t, err)
+	return c.Dial(host+"-unused", func(dialed *client.Config) { *dialed = config }), config
+}

@@ -74,6 +74,7 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 		}
 	}
 	if len(deviceKey) > 0 && query.Volume == 0 && !isDisabled(reader, deviceKey) {
+		answer.Enrolled = getPersonName(reader, deviceKey) != ""
 		scanPrefix(reader, encodeRoleKey(deviceKey, ""), nil, func(_, _ []byte) bool {
 			answer.Enrolled = true
 			return false

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -64,6 +65,10 @@ func (w *auditWriter) recordChange(key, value []byte) {
 }
 
 func (w *auditWriter) recordVolume(before, after *wire.Volume) {
+	if before != nil && after != nil {
+		w.recordWalls(wire.AuditEntry_DENY_MEMBER, after, before)
+		w.recordWalls(wire.AuditEntry_ALLOW_MEMBER, before, after)
+	}
 	action, volume := wire.AuditEntry_ROTATE_KEY, after
 	switch {
 	case before.GetKeyEpoch() == after.GetKeyEpoch():
@@ -74,6 +79,15 @@ func (w *auditWriter) recordVolume(before, after *wire.Volume) {
 		action, volume = wire.AuditEntry_DELETE_VOLUME, before
 	}
 	w.appendEntry(&wire.AuditEntry{Action: action, Volume: volume.Id, VolumeName: volume.Name, KeyEpoch: volume.KeyEpoch})
+}
+
+// recordWalls adds an entry for each name that volume denies, and other does not.
+func (w *auditWriter) recordWalls(action wire.AuditEntry_Action, volume, other *wire.Volume) {
+	for _, name := range volume.DeniedNames {
+		if !isDenied(other, name) {
+			w.appendEntry(&wire.AuditEntry{Action: action, Volume: volume.Id, VolumeName: volume.Name, MemberName: name})
+		}
+	}
 }
 
 func (w *auditWriter) recordDevice(volume uint64, before, after *wire.Approval) {
@@ -95,7 +109,7 @@ func (w *auditWriter) recordDevice(volume uint64, before, after *wire.Approval) 
 func (w *auditWriter) appendEntry(entry *wire.AuditEntry) {
 	if w.callerMember == "" {
 		approval, _ := chain.DecodeApproval(w.Get(encodeApprovalKey(entry.Volume, decodePrincipal(w.caller))))
-		w.callerMember = approval.GetMemberName()
+		w.callerMember = cmp.Or(approval.GetMemberName(), getPersonName(w, decodePrincipal(w.caller)))
 	}
 	entry.Sequence, entry.TimeNs, entry.Caller, entry.CallerMember = auditSequence.add(w.Writer, 1), w.time.UnixNano(), w.caller, w.callerMember
 	w.Writer.Set(encodeIDKey(prefixAuditEntry, entry.Sequence), wire.MustMarshal(entry))

@@ -55,7 +55,7 @@ func listOpenInvitations(reader kv.Reader, memberName string) (invitations []*wi
 }
 
 func applyDisableDevices(tx *auditWriter, request *wire.DisableDevicesRequest) {
-	if request.ClosesInvitations {
+	if request.IsWholePerson {
 		for _, invitation := range listOpenInvitations(tx, request.MemberName) {
 			closeInvitations(tx, invitation.Volume, request.MemberName, nil)
 		}
@@ -63,6 +63,17 @@ func applyDisableDevices(tx *auditWriter, request *wire.DisableDevicesRequest) {
 	var approvals []*wire.Approval
 	for _, d := range request.Devices {
 		approvals = append(approvals, &wire.Approval{MemberName: request.MemberName, DeviceName: d.Name, DeviceKey: d.Key})
+	}
+	// A stolen device may have enrolled others, even through one that is disabled already.
+	isSelected := map[string]bool{}
+	for _, d := range request.Devices {
+		isSelected[string(d.Key)] = true
+	}
+	for _, enrolment := range listEnrolments(tx, request.MemberName) {
+		isKept := slices.ContainsFunc(request.KeptDeviceKeys, func(key []byte) bool { return bytes.Equal(key, enrolment.DeviceKey) })
+		if request.IsWholePerson || isSelected[string(enrolment.Signer)] && !isKept {
+			approvals, isSelected[string(enrolment.DeviceKey)] = append(approvals, enrolment), true
+		}
 	}
 	disableDevices(tx, approvals)
 }
@@ -99,8 +110,8 @@ func (s *service) handleDisableDevices(ctx context.Context, origin *rpc.Mutation
 	if err := chain.ValidateName("member name", request.MemberName); err != nil {
 		return nil, err
 	}
-	if len(request.Devices) > wire.MaxMembersPerRequest {
-		return nil, errcode.New(errcode.TooLarge, "request has %d devices, limit %d", len(request.Devices), wire.MaxMembersPerRequest)
+	if count := max(len(request.Devices), len(request.KeptDeviceKeys)); count > wire.MaxMembersPerRequest {
+		return nil, errcode.New(errcode.TooLarge, "request has %d devices, limit %d", count, wire.MaxMembersPerRequest)
 	}
 	for _, d := range request.Devices {
 		if len(d.GetKey()) != ed25519.PublicKeySize || len(d.Name) > chain.MaxNameSize {
@@ -109,6 +120,18 @@ func (s *service) handleDisableDevices(ctx context.Context, origin *rpc.Mutation
 		}
 	}
 	if err := s.requireLevelEverywhere(ctx); err != nil {
+		return nil, err
+	}
+	err := s.group.ReadLocal(func(reader kv.Reader) error {
+		isForeign := func(d *wire.FindMemberDevicesResponse_Device) bool {
+			return getPersonName(reader, d.Key) != request.MemberName
+		}
+		if peer.IsMember && (request.IsWholePerson || slices.ContainsFunc(request.Devices, isForeign)) {
+			return errcode.New(errcode.PermissionDenied, "a person can disable only their own enrolled devices, one at a time")
+		}
+		return checkOwnPerson(reader, peer, request.MemberName)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{DisableDevices: request}); err != nil {
@@ -120,8 +143,13 @@ func (s *service) handleDisableDevices(ctx context.Context, origin *rpc.Mutation
 	return &wire.Empty{}, s.enforceAccessLog(ctx)
 }
 
-// findOtherMemberName searches the first volumes of a device. An administrator can approve anyone's key under any name.
+// findOtherMemberName searches the first volumes of a device that is not enrolled. An administrator can approve anyone's key under any name.
 func findOtherMemberName(reader kv.Reader, approval *wire.Approval) (otherName string) {
+	if name := getPersonName(reader, approval.DeviceKey); name == approval.MemberName {
+		return ""
+	} else if name != "" {
+		return name
+	}
 	const maxVolumeCount = 64
 	volumeCount := 0
 	scanPrefix(reader, encodeRoleKey(approval.DeviceKey, ""), nil, func(name, _ []byte) bool {
@@ -134,8 +162,9 @@ func findOtherMemberName(reader kv.Reader, approval *wire.Approval) (otherName s
 	return otherName
 }
 
-// handleFindMemberDevices reads every approval, because those of earlier releases have no index by name.
-func (s *service) handleFindMemberDevices(ctx context.Context, _ rpc.Peer, request *wire.FindMemberDevicesRequest) (*wire.FindMemberDevicesResponse, error) {
+// handleFindMemberDevices reads every approval, because those of earlier releases have no index by name. A member gets
+// only its own enrolled devices.
+func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, request *wire.FindMemberDevicesRequest) (*wire.FindMemberDevicesResponse, error) {
 	if err := validateToken("page_token", request.PageToken); err != nil {
 		return nil, err
 	}
@@ -144,7 +173,10 @@ func (s *service) handleFindMemberDevices(ctx context.Context, _ rpc.Peer, reque
 	}
 	response := &wire.FindMemberDevicesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
-		if len(request.PageToken) == 0 {
+		if err := checkOwnPerson(reader, peer, request.MemberName); err != nil {
+			return err
+		}
+		if len(request.PageToken) == 0 && !peer.IsMember {
 			response.HasInvitations = len(listOpenInvitations(reader, request.MemberName)) > 0
 			response.IsClusterAdministrator = reader.Get(encodeAdministratorKey(request.MemberName)) != nil &&
 				!slices.Contains(readRevokedAdministrators(reader), request.MemberName)
@@ -159,6 +191,12 @@ func (s *service) handleFindMemberDevices(ctx context.Context, _ rpc.Peer, reque
 				})
 			}
 		}
+		for _, enrolment := range listEnrolments(reader, request.MemberName) {
+			addDevice(enrolment)
+		}
+		if peer.IsMember {
+			return nil
+		}
 		name, searchedCount := []byte(request.MemberName), 0
 		scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
 			if searchedCount++; searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
@@ -166,7 +204,7 @@ func (s *service) handleFindMemberDevices(ctx context.Context, _ rpc.Peer, reque
 				return false
 			}
 			if bytes.Contains(signed, name) {
-				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName {
+				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName && !approval.IsGroup {
 					addDevice(approval)
 				}
 			}

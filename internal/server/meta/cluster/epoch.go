@@ -5,12 +5,16 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
 func applyStageGrants(tx *auditWriter, request *wire.StageGrantsRequest) error {
@@ -30,20 +34,27 @@ func applyStageGrants(tx *auditWriter, request *wire.StageGrantsRequest) error {
 	return nil
 }
 
+func validateGrant(deviceKey, grant []byte) error {
+	if len(deviceKey) != ed25519.PublicKeySize || len(grant) == 0 || len(grant) > maxKeyTextSize {
+		return errcode.New(errcode.InvalidArgument, "grant has %d bytes and a device key of %d, expected 1 to %d and %d", len(grant), len(deviceKey), maxKeyTextSize, ed25519.PublicKeySize)
+	}
+	return nil
+}
+
 func (s *service) handleStageGrants(ctx context.Context, peer rpc.Peer, request *wire.StageGrantsRequest) (*wire.Empty, error) {
 	if len(request.Grants) > wire.MaxMembersPerRequest {
 		return nil, errcode.New(errcode.TooLarge, "request has %d grants, limit %d", len(request.Grants), wire.MaxMembersPerRequest)
 	}
 	for _, staged := range request.Grants {
-		if len(staged.DeviceKey) != ed25519.PublicKeySize || len(staged.Grant) == 0 || len(staged.Grant) > maxKeyTextSize {
-			return nil, errcode.New(errcode.InvalidArgument, "grant has %d bytes and a device key of %d, expected 1 to %d and %d",
-				len(staged.Grant), len(staged.DeviceKey), maxKeyTextSize, ed25519.PublicKeySize)
+		if err := validateGrant(staged.DeviceKey, staged.Grant); err != nil {
+			return nil, err
 		}
 	}
 	if request.IsRenewal {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
 			return nil, err
 		}
+		_ = s.renewalLeases.acquireLease(request.Volume, request.KeyEpoch, peer.Name) // A renewer that has come this far goes on.
 	}
 	return &wire.Empty{}, s.proposeMemberCommand(ctx, rpc.NoMutation, peer, &wire.MemberCommand{StageGrants: request})
 }
@@ -115,34 +126,21 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 		return errcode.New(errcode.Conflict, "force-rejoin may have lost revocations in volume %q, so its devices get no key until 'blindfs backup confirm'; upgrade this client", volume.Name)
 	}
 
-	var affectedKeys, remaining [][]byte
-	isNeeded := map[string]bool{} // by grant key
-	for _, stored := range listApprovals(tx, volume.Id) {
-		if signed, isAffected := change.approvals[string(stored.deviceKey)]; isAffected {
-			stored.signed, affectedKeys = signed, append(affectedKeys, stored.deviceKey)
-		}
-		if stored.signed != nil && !isRenewal && isDisabledIn(tx, stored.deviceKey, volume.Name) {
-			return errcode.New(errcode.Conflict, "device %x of volume %q is disabled, so the next key epoch must remove it; upgrade this client", stored.deviceKey, volume.Name)
-		}
-		if stored.signed != nil {
-			remaining = append(remaining, stored.signed)
-			isNeeded[string(encodeGrantKey(volume.Id, record.KeyCommitment, stored.deviceKey))] = true
-		}
+	next := proto.CloneOf(volume)
+	next.KeyEpoch, next.KeyCommitment, next.Delegations = record.Epoch, record.KeyCommitment, nil
+	if !isRenewal && (request.ChangesWalls || len(volume.DeniedNames) > 0) {
+		next.DeniedNames = record.DeniedNames
 	}
-	// The obsolete grants are those of the old epoch, and of changes that were never completed.
-	var obsoleteKeys [][]byte
-	missingCount := len(isNeeded)
-	for _, key := range listKeys(tx, encodeIDKey(prefixGrant, volume.Id)) {
-		if isNeeded[string(key)] {
-			missingCount--
-		} else {
-			obsoleteKeys = append(obsoleteKeys, key)
-		}
+	members, err := change.listNextMembers(tx, next, isRenewal)
+	if err != nil {
+		return err
 	}
-	if missingCount > 0 || !bytes.Equal(chain.HashMembers(remaining), record.MemberHash) {
-		return errcode.New(errcode.Conflict, "the members of volume %q have changed; %d of %d devices have no grant", volume.Name, missingCount, len(remaining))
+	obsoleteKeys, err := members.checkGrants(tx, next, record)
+	if err != nil {
+		return err
 	}
 
+	entry := &wire.AccessChange{Volume: volume.Id, KeyEpoch: record.Epoch, Principals: members.listChangedPrincipals(tx, volume, next)}
 	retainGrants(tx, volume, record, isRenewal)
 	for _, key := range obsoleteKeys {
 		tx.Delete(key)
@@ -150,28 +148,111 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	if isUnconfirmed {
 		retireEpochs(tx, volume.Id, volume.KeyEpoch)
 	}
-	volume.KeyEpoch, volume.KeyCommitment, volume.Delegations = record.Epoch, record.KeyCommitment, nil
-	storeVolume(tx, volume)
+	storeVolume(tx, next)
 	setCopy(tx, encodeRecordKey(volume.Id, record.Epoch), request.Record)
-	entry := &wire.AccessChange{Volume: volume.Id, KeyEpoch: record.Epoch}
-	for _, deviceKey := range affectedKeys {
-		entry.Principals = append(entry.Principals, rpc.NewMemberPeer(deviceKey).Name)
-		signed := change.approvals[string(deviceKey)]
-		if approval, _ := chain.DecodeApproval(signed); approval != nil {
-			storeApproval(tx, volume, approval, signed)
-		} else {
-			tx.Delete(encodeApprovalKey(volume.Id, deviceKey))
-			tx.Delete(encodeRoleKey(deviceKey, volume.Name))
+	for _, group := range members.groups {
+		storeRole(tx, next, group)
+	}
+	for _, previous := range members.affected {
+		deviceKey := previous.DeviceKey
+		if signed := change.approvals[string(deviceKey)]; signed != nil {
+			storeApproval(tx, next, storedApproval{signed: signed}.decode(), signed)
+			continue
+		}
+		tx.Delete(encodeApprovalKey(volume.Id, deviceKey))
+		tx.Delete(encodeRoleKey(deviceKey, volume.Name))
+		if len(volume.GroupKey) > 0 && !isDisabled(tx, deviceKey) { // Disabling has done both.
+			entry.Devices = append(entry.Devices, rpc.NewMemberPeer(deviceKey).Name)
+			beginExposure(tx, volume.GroupKey)
 		}
 	}
 	appendAccessChange(tx, entry)
-	if tx.hasFeatureLevel2() && len(affectedKeys) > 0 {
+	if tx.hasFeatureLevel2() && len(entry.Principals) > 0 {
 		deleteLapsedApprovals(tx, volume.Id)
-		if len(request.RemovedDevices) > 0 {
+		if len(request.RemovedDevices) > 0 || request.ChangesWalls {
 			tx.Set(encodePendingRemovalKey(volume.Id, record.Epoch), wire.MustMarshal(entry))
 		}
 	}
 	return nil
+}
+
+// nextMembers describes the members of a volume's next epoch.
+type nextMembers struct {
+	// signed has their approvals, and groups those of the groups among them.
+	signed [][]byte
+	groups []*wire.Approval
+	// affected has the current approvals that are replaced or removed.
+	affected []*wire.Approval
+	// needsGrant is keyed by encodeGrantKey.
+	needsGrant map[string]bool
+}
+
+func (c *epochChange) listNextMembers(reader kv.Reader, next *wire.Volume, isRenewal bool) (*nextMembers, error) {
+	members := &nextMembers{needsGrant: map[string]bool{}}
+	for _, stored := range listApprovals(reader, next.Id) {
+		previous := stored.decode()
+		if signed, isAffected := c.approvals[string(stored.deviceKey)]; isAffected {
+			stored.signed, members.affected = signed, append(members.affected, previous)
+		}
+		if stored.signed == nil {
+			continue
+		}
+		approval, grantees := stored.decode(), [][]byte{stored.deviceKey}
+		switch {
+		case approval.IsGroup != previous.IsGroup:
+			return nil, errcode.New(errcode.InvalidArgument, "the new approval of %q changes is_group", approval.MemberName)
+		case isDenied(next, approval.MemberName), !isRenewal && isDisabledIn(reader, stored.deviceKey, next.Name):
+			return nil, errcode.New(errcode.Conflict, "device %x of volume %q is disabled or denied, so the next key epoch must remove it; upgrade this client", stored.deviceKey, next.Name)
+		case approval.IsGroup:
+			expanded, err := listExpandedDevices(reader, next, approval)
+			if err != nil {
+				return nil, err
+			}
+			members.groups, grantees = append(members.groups, approval), append(grantees, expanded...)
+		}
+		members.signed = append(members.signed, stored.signed)
+		for _, key := range grantees {
+			members.needsGrant[string(encodeGrantKey(next.Id, next.KeyCommitment, key))] = true
+		}
+	}
+	return members, nil
+}
+
+// checkGrants returns the obsolete grants, which are those of the old epoch, and of changes that were never completed.
+func (m *nextMembers) checkGrants(reader kv.Reader, next *wire.Volume, record *wire.KeyringRecord) (obsoleteKeys [][]byte, err error) {
+	missingCount, nextPrefix := len(m.needsGrant), encodeGrantKey(next.Id, next.KeyCommitment, nil)
+	for _, key := range listKeys(reader, encodeIDKey(prefixGrant, next.Id)) {
+		switch {
+		case m.needsGrant[string(key)]:
+			missingCount--
+		case len(m.groups) > 0 && bytes.HasPrefix(key, nextPrefix): // The member hash does not cover the devices of groups.
+			return nil, errcode.New(errcode.Conflict, "device %x has lost its access to volume %q since its grant was staged", key[len(nextPrefix):], next.Name)
+		default:
+			obsoleteKeys = append(obsoleteKeys, key)
+		}
+	}
+	if missingCount > 0 || !bytes.Equal(chain.HashMembers(m.signed), record.MemberHash) {
+		return nil, errcode.New(errcode.Conflict, "the members of volume %q have changed; %d of %d devices have no grant", next.Name, missingCount, len(m.needsGrant))
+	}
+	return obsoleteKeys, nil
+}
+
+// listChangedPrincipals returns the certificate names whose role can be lower in next than in current.
+func (m *nextMembers) listChangedPrincipals(reader kv.Reader, current, next *wire.Volume) (principals []string) {
+	for _, approval := range m.affected {
+		principals = append(principals, listPrincipals(reader, approval)...)
+	}
+	if slices.Equal(current.DeniedNames, next.DeniedNames) {
+		return principals
+	}
+	for _, group := range m.groups {
+		for _, device := range listGroupDevices(reader, findGroup(reader, group)) {
+			if isDenied(next, device.MemberName) && !isDenied(current, device.MemberName) {
+				principals = append(principals, rpc.NewMemberPeer(device.DeviceKey).Name)
+			}
+		}
+	}
+	return principals
 }
 
 func (s *service) handleStartEpoch(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.StartEpochRequest) (*wire.Empty, error) {
@@ -185,8 +266,18 @@ func (s *service) handleStartEpoch(ctx context.Context, origin *rpc.Mutation, pe
 	if change.record.IsRenewal || len(request.RenewerProof) > 0 {
 		return &wire.Empty{}, s.proposeRenewal(ctx, origin, peer, request)
 	}
+	if request.ChangesWalls || slices.ContainsFunc(request.Approvals, func(signed []byte) bool { return storedApproval{signed: signed}.decode().IsGroup }) {
+		if err := s.requireLevelEverywhere(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.proposeAccessChange(ctx, origin, peer, &wire.MemberCommand{StartEpoch: request}); err != nil {
 		return nil, err
+	}
+	if len(change.record.GroupPublicKey) > 0 {
+		if err := s.finishExposures(ctx); err != nil {
+			return nil, err
+		}
 	}
 	// This outlasts the request, whose client may not repeat it.
 	if err := s.finishRemoval(context.WithoutCancel(ctx), request.Volume, change.record.Epoch); err != nil {

@@ -15,7 +15,7 @@ import (
 // exposureStepSize is the number of volumes that one command visits.
 const exposureStepSize = 1024
 
-// beginExposure schedules the exposure of the key of each volume in which holder has a role. No later epoch may be granted to it.
+// beginExposure schedules the exposure of the key of each volume in which a device or group has a role.
 func beginExposure(tx kv.Writer, holder []byte) {
 	tx.Set(append([]byte{prefixPendingExposure}, holder...), nil)
 }
@@ -52,8 +52,12 @@ func applyExposeKeys(tx kv.Writer) {
 	}
 }
 
-// exposeKey adds at most one entry to the access log for each epoch.
+// exposeKey adds at most one entry to the access log for each epoch. A group's volumes are exposed each time, because
+// an expansion since the last may have granted their keys to the same device.
 func exposeKey(tx kv.Writer, volume *wire.Volume) {
+	if len(volume.GroupKey) > 0 {
+		beginExposure(tx, volume.GroupKey)
+	}
 	if getStoredEpoch(tx, prefixExposedEpoch, volume.Id) < volume.KeyEpoch {
 		tx.Set(encodeIDKey(prefixExposedEpoch, volume.Id), binary.BigEndian.AppendUint32(nil, volume.KeyEpoch))
 		appendAccessChange(tx, &wire.AccessChange{Volume: volume.Id, ExposedKeyEpoch: volume.KeyEpoch})

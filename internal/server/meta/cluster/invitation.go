@@ -35,17 +35,22 @@ func applyCreateInvitation(tx kv.Writer, now time.Time, request *wire.Invitation
 	if err != nil {
 		return err
 	}
+	return storeInvitation(tx, now, request, offer, checkSigner(tx, volume, offer.Signer))
+}
+
+// storeInvitation stores an invitation to a volume, or with volume 0 to a person, unless signerErr is set.
+func storeInvitation(tx kv.Writer, now time.Time, request *wire.Invitation, offer *wire.Approval, signerErr error) error {
 	removeExpiredInvitations(tx, now)
-	key := encodeInvitationKey(volume.Id, offer.MemberName, offer.DeviceKey)
-	switch err := checkSigner(tx, volume, offer.Signer); {
-	case err != nil || tx.Get(key) != nil:
-		return err
+	key := encodeInvitationKey(request.Volume, offer.MemberName, offer.DeviceKey)
+	switch {
+	case signerErr != nil || tx.Get(key) != nil:
+		return signerErr
 	case offer.ExpiryUnixSeconds < now.Unix():
 		return errcode.New(errcode.InvalidArgument, "the invitation expires at %s, before the server's time %s", formatTime(offer.ExpiryUnixSeconds), formatTime(now.Unix()))
 	case invitationCount.get(tx) >= maxInvitations:
 		return errcode.New(errcode.TooLarge, "the limit of %d unexpired invitations is reached", maxInvitations)
 	}
-	tx.Set(key, wire.MustMarshal(&wire.Invitation{Volume: volume.Id, Offer: request.Offer}))
+	tx.Set(key, wire.MustMarshal(&wire.Invitation{Volume: request.Volume, Offer: request.Offer}))
 	tx.Set(append(encodeIDKey(prefixInvitationExpiry, uint64(offer.ExpiryUnixSeconds)), key...), nil)
 	invitationCount.add(tx, 1)
 	return nil
@@ -74,7 +79,7 @@ func applyRedeemInvitation(tx kv.Writer, now time.Time, request *wire.RedeemInvi
 	invitation := wire.DecodeStored[wire.Invitation](tx.Get(key))
 	offer, _ := chain.DecodeApproval(invitation.GetOffer())
 	switch {
-	case offer == nil || findVolume(tx, request.Volume) == nil:
+	case offer == nil || request.Volume != 0 && findVolume(tx, request.Volume) == nil:
 		return errcode.New(errcode.PermissionDenied, "the invitation has expired, or its volume was deleted")
 	case offer.ExpiryUnixSeconds < now.Unix():
 		return errcode.New(errcode.PermissionDenied, "the invitation expired at %s", formatTime(offer.ExpiryUnixSeconds))

@@ -24,10 +24,6 @@ func decodePrincipal(name string) []byte {
 	return key
 }
 
-func encodeRoleKey(deviceKey []byte, volumeName string) []byte {
-	return slices.Concat([]byte{prefixRole}, deviceKey, []byte(volumeName))
-}
-
 func encodeApprovalKey(volume uint64, deviceKey []byte) []byte {
 	return append(encodeIDKey(prefixApproval, volume), deviceKey...)
 }
@@ -38,13 +34,6 @@ func encodeGrantKey(volume uint64, commitment, deviceKey []byte) []byte {
 
 func encodeRecipientKey(hash []byte) []byte { return append([]byte{prefixRecipient}, hash...) }
 
-func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
-	if value := reader.Get(encodeRoleKey(deviceKey, volumeName)); value != nil && !isDisabledIn(reader, deviceKey, volumeName) {
-		return wire.Role(value[0])
-	}
-	return wire.Role_NONE
-}
-
 // findApproval returns nil unless the volume has the device. Every approval was parsed before it was stored.
 func findApproval(reader kv.Reader, volume uint64, deviceKey []byte) *wire.Approval {
 	approval, _ := chain.DecodeApproval(reader.Get(encodeApprovalKey(volume, deviceKey)))
@@ -52,6 +41,11 @@ func findApproval(reader kv.Reader, volume uint64, deviceKey []byte) *wire.Appro
 }
 
 type storedApproval struct{ deviceKey, signed []byte }
+
+func (s storedApproval) decode() *wire.Approval {
+	approval, _ := chain.DecodeApproval(s.signed) // It was parsed before it was stored.
+	return approval
+}
 
 // listApprovals returns the approvals of a volume's devices, in order of device key.
 func listApprovals(reader kv.Reader, volume uint64) (approvals []storedApproval) {
@@ -120,8 +114,8 @@ func parseMembers(volume uint64, members []*wire.Member) ([]device, error) {
 }
 
 func (d device) store(tx kv.Writer, volume *wire.Volume) {
-	storeApproval(tx, volume, d.Approval, d.member.Approval)
 	setCopy(tx, encodeGrantKey(volume.Id, volume.KeyCommitment, d.DeviceKey), d.member.Grant)
+	storeApproval(tx, volume, d.Approval, d.member.Approval)
 	if key := encodeRecipientKey(d.RecipientHash); tx.Get(key) == nil {
 		tx.Set(key, []byte(d.member.Recipient))
 	}
@@ -129,15 +123,28 @@ func (d device) store(tx kv.Writer, volume *wire.Volume) {
 
 func storeApproval(tx kv.Writer, volume *wire.Volume, approval *wire.Approval, signed []byte) {
 	setCopy(tx, encodeApprovalKey(volume.Id, approval.DeviceKey), signed)
-	tx.Set(encodeRoleKey(approval.DeviceKey, volume.Name), []byte{byte(approval.Role)})
+	storeRole(tx, volume, approval)
 }
 
-// checkRecipients fails if one of devices must not get a key.
-func checkRecipients(reader kv.Reader, devices []device) (err error) {
+// needsFeatureLevel3 reports whether a replica of an earlier release would store d differently.
+func (d device) needsFeatureLevel3() bool { return d.IsPerson || d.IsGroup || d.member.IsDisabled }
+
+// checkRecipients fails if one of devices must not get the key of volume.
+func checkRecipients(reader kv.Reader, volume *wire.Volume, devices []device) error {
 	for _, d := range devices {
-		err = cmp.Or(err, checkNotDisabled(reader, d.DeviceKey))
+		if err := cmp.Or(checkNotDisabled(reader, d.DeviceKey), checkEnrolledName(reader, d.Approval)); err != nil {
+			return err
+		}
+		switch {
+		case isDenied(volume, d.MemberName):
+			return errcode.New(errcode.PermissionDenied, "%q is denied in volume %q; see 'blindfs member allow'", d.MemberName, volume.Name)
+		case d.IsGroup && (len(volume.GroupKey) > 0 || findGroup(reader, d.Approval) == nil):
+			return errcode.New(errcode.InvalidArgument, "%q does not exist, or %q is a group itself", d.MemberName, volume.Name)
+		case d.IsGroup && chain.GetGroupEpoch(d.member.Grant) != getGrantableEpoch(reader, volume, findGroup(reader, d.Approval)):
+			return newGroupGrantError(volume, d.Approval)
+		}
 	}
-	return err
+	return nil
 }
 
 // applyAddMembers needs no entry in the access log, because it withdraws nothing.
@@ -150,7 +157,7 @@ func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 	if err != nil {
 		return err
 	}
-	if err := checkRecipients(tx, devices); err != nil {
+	if err := checkRecipients(tx, volume, devices); err != nil {
 		exposeKey(tx, volume) // The refused grant stays in the Raft log.
 		return err
 	}
@@ -159,7 +166,12 @@ func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 		if d.Epoch != volume.KeyEpoch {
 			return newEpochConflict(volume, d.Epoch)
 		}
-		if err := checkSigner(tx, volume, d.Signer); err != nil {
+		if request.IsOwnPerson {
+			err = checkOwnDevice(tx, volume, d.Approval)
+		} else {
+			err = checkSigner(tx, volume, d.Signer)
+		}
+		if err != nil {
 			return err
 		}
 		switch existing := findApproval(tx, volume.Id, d.DeviceKey); {
@@ -170,6 +182,9 @@ func applyAddMembers(tx *auditWriter, request *wire.AddMembersRequest) error {
 		case existing.Role != d.Role || existing.MemberName != d.MemberName || !bytes.Equal(existing.RecipientHash, d.RecipientHash):
 			return errcode.New(errcode.Exists, "the device belongs to member %q of volume %q, with role %s", existing.MemberName, volume.Name, chain.FormatRole(existing.Role))
 		}
+	}
+	if err := checkPeopleComplete(tx, volume, devices); err != nil && !request.IsOwnPerson {
+		return err
 	}
 	if volume.SizeVT() > MaxVolumeSize/2 {
 		return errcode.New(errcode.TooLarge, "volume %q would gain %d administrators in one key epoch; start a new epoch first", volume.Name, len(volume.Delegations))
@@ -204,6 +219,14 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 		appendAccessChange(tx, &wire.AccessChange{Principals: []string{command.RevokeAdministrator.Name}})
 	case command.DisableDevices != nil:
 		applyDisableDevices(tx, command.DisableDevices)
+	case command.InvitePerson != nil:
+		return applyInvitePerson(tx, now, command.InvitePerson)
+	case command.EnrolDevice != nil:
+		return applyEnrolDevice(tx, command.EnrolDevice)
+	case command.AddGrants != nil:
+		return applyAddGrants(tx, command.AddGrants)
+	case command.SetCreatorGrant != nil:
+		return applySetCreatorGrant(tx, command.SetCreatorGrant)
 	case command.ExposeKeys:
 		applyExposeKeys(tx)
 	case command.FinishRemoval != nil:
@@ -223,8 +246,16 @@ func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, pe
 	for _, d := range devices {
 		err = cmp.Or(err, verifySignature(chain.KindApproval, request.Volume, d.member.Approval))
 	}
+	if err == nil && (request.IsOwnPerson || slices.ContainsFunc(devices, device.needsFeatureLevel3)) {
+		err = s.requireLevelEverywhere(ctx)
+	}
 	if err == nil { // Only a grant that has lost a race is refused after it was logged.
-		err = s.group.ReadLocal(func(reader kv.Reader) error { return checkRecipients(reader, devices) })
+		err = s.group.Read(ctx, func(reader kv.Reader) error {
+			if volume := findVolume(reader, request.Volume); volume != nil {
+				return checkRecipients(reader, volume, devices)
+			}
+			return nil
+		})
 	}
 	if err != nil {
 		return nil, err
@@ -239,18 +270,26 @@ func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, pe
 	return &wire.Empty{}, nil
 }
 
-func (s *service) handleListMembers(ctx context.Context, _ rpc.Peer, request *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
+func (s *service) handleListMembers(ctx context.Context, peer rpc.Peer, request *wire.ListMembersRequest) (*wire.ListMembersResponse, error) {
 	if err := validateToken("page_token", request.PageToken); err != nil {
 		return nil, err
 	}
 	response := &wire.ListMembersResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+		if request.IsGroup && len(findVolume(reader, request.Volume).GetGroupKey()) == 0 {
+			return errcode.New(errcode.PermissionDenied, "volume %016x is not a group", request.Volume)
+		}
 		volume, err := loadVolumeAt(reader, request.Volume, request.KeyEpoch, true)
 		if err != nil {
 			return err
 		}
-		if err := checkRenewable(reader, volume); request.IsRenewal && err != nil {
-			return err
+		if request.IsRenewal {
+			if err := checkRenewable(reader, volume); err != nil {
+				return err
+			}
+			if err := s.renewalLeases.acquireLease(volume.Id, volume.KeyEpoch, peer.Name); err != nil {
+				return err
+			}
 		}
 		size := 0
 		scanPrefix(reader, encodeApprovalKey(request.Volume, nil), request.PageToken, func(deviceKey, signed []byte) bool {

@@ -66,8 +66,9 @@ func findPendingRemoval(reader kv.Reader, volume uint64, epoch uint32) *wire.Acc
 // refuse those devices already.
 func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch uint32) error {
 	var ids []uint64
+	var isGroup bool // Its devices can have records in any of its volumes.
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
-		ids = listRemovedSessions(reader, volume, epoch)
+		ids, isGroup = listRemovedSessions(reader, volume, epoch), len(findVolume(reader, volume).GetGroupKey()) > 0
 		return nil
 	})
 	if err != nil || len(ids) == 0 {
@@ -76,7 +77,7 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 	queryContext, cancel := context.WithTimeout(ctx, recordQueryTimeout)
 	defer cancel()
 	// A fence follows, in each shard's log, the requests that its gate admitted earlier.
-	if s.config.FindSessionRecords != nil && s.awaitShardFences(queryContext) == nil {
+	if !isGroup && s.config.FindSessionRecords != nil && s.awaitShardFences(queryContext) == nil {
 		if found, err := s.config.FindSessionRecords(queryContext, volume, ids); err == nil {
 			ids = found
 		}
@@ -88,9 +89,9 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 }
 
 func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) []uint64 {
-	isRemoved := map[string]bool{}
+	isRemoved, name := map[string]bool{}, findVolume(reader, volume).GetName()
 	for _, principal := range findEpochChange(reader, volume, epoch).GetPrincipals() {
-		if reader.Get(encodeApprovalKey(volume, decodePrincipal(principal))) == nil {
+		if getRole(reader, decodePrincipal(principal), name) == wire.Role_NONE {
 			isRemoved[principal] = true
 		}
 	}

@@ -42,8 +42,14 @@ func checkRenewal(reader kv.Reader, volume *wire.Volume, request *wire.StartEpoc
 	if !record.IsRenewal || changeCount > 0 || record.SealedKeyEpoch != 0 || record.VolumeName != volume.Name || record.BlockSize != volume.BlockSize {
 		return errcode.New(errcode.InvalidArgument, "keyring record %d is not a renewal of volume %q", record.Epoch, volume.Name)
 	}
+	if previous, _ := chain.DecodeRecord(reader.Get(encodeRecordKey(volume.Id, volume.KeyEpoch))); len(volume.GroupKey) > 0 && !bytes.Equal(record.Signer, previous.GetGroupRenewalKey()) {
+		return errcode.New(errcode.InvalidArgument, "keyring record %d is not signed with the renewal key of %q", record.Epoch, volume.Name)
+	}
 	var disabledKeys [][]byte
 	for _, stored := range listApprovals(reader, volume.Id) {
+		if stored.decode().IsGroup {
+			continue
+		}
 		isWithheld := func(commitment []byte) bool {
 			return string(reader.Get(encodeGrantKey(volume.Id, commitment, stored.deviceKey))) == chain.WithheldGrant
 		}
@@ -69,10 +75,10 @@ func getRootKey(reader kv.Reader, volume uint64) []byte {
 	return nil
 }
 
-// needsFeatureLevel3 reports whether a client of an earlier release would take a signed record for corrupt.
+// needsFeatureLevel3 reports whether a client of an earlier release would misread a signed record.
 func needsFeatureLevel3(signed []byte) bool {
 	record, _ := chain.DecodeRecord(signed)
-	return record.GetIsRenewal()
+	return record.GetIsRenewal() || len(record.GetGroupHeads())+len(record.GetDeniedNames())+len(record.GetGroupPublicKey()) > 0
 }
 
 func encodeRetainedGrantKey(volume uint64, epoch uint32, deviceKey []byte) []byte {

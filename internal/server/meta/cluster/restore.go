@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -41,7 +42,8 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 
 func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
-	if slices.ContainsFunc(request.Stage.GetVolume().GetMembers(), (*wire.Member).GetIsDisabled) {
+	staged, _ := parseMembers(request.Id.GetVolume(), request.Stage.GetVolume().GetMembers())
+	if published := request.Publish.GetVolume(); slices.ContainsFunc(staged, device.needsFeatureLevel3) || chain.IsGroupName(published.GetName()) || len(published.GetDeniedNames()) > 0 {
 		if err := s.requireLevelEverywhere(ctx); err != nil {
 			return nil, err
 		}
@@ -168,7 +170,10 @@ func publishVolume(tx kv.Writer, id uint64, trailer *wire.BackupTrailer) error {
 	}
 	volume := &wire.Volume{
 		Id: id, Name: exported.Name, BlockSize: exported.BlockSize,
-		KeyEpoch: exported.KeyEpoch, KeyCommitment: exported.KeyCommitment, Delegations: exported.Delegations,
+		KeyEpoch: exported.KeyEpoch, KeyCommitment: exported.KeyCommitment, Delegations: exported.Delegations, DeniedNames: exported.DeniedNames,
+	}
+	if chain.IsGroupName(volume.Name) {
+		volume.GroupKey = chain.Hash(tx.Get(encodeRecordKey(id, 1)))
 	}
 	if err := validateVolume(volume); err != nil {
 		return err

@@ -135,6 +135,7 @@ type service struct {
 	isTrashEmpty atomic.Bool
 
 	features      *FeatureGate
+	renewalLeases renewalLeases
 	creationLocks [creationLockCount]chan struct{}
 	// activeSnapshotIDs has the snapshot that the holder of each of those locks is creating, or 0.
 	activeSnapshotIDs [creationLockCount]atomic.Uint64
@@ -170,6 +171,13 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.FindDevices.Handle(server, s.handleFindDevices)
 	wire.FindMemberDevices.Handle(server, s.handleFindMemberDevices)
 	wire.DisableDevices.HandleMutation(server, s.handleDisableDevices)
+	wire.InvitePerson.HandleMutation(server, s.handleInvitePerson)
+	wire.ListPersonInvitations.Handle(server, s.handleListPersonInvitations)
+	wire.EnrolDevice.HandleMutation(server, s.handleEnrolDevice)
+	wire.GetPerson.Handle(server, s.handleGetPerson)
+	wire.ListMissingGrants.Handle(server, s.handleListMissingGrants)
+	wire.AddGrants.Handle(server, s.handleAddGrants)
+	wire.SetCreatorGrant.HandleMutation(server, s.handleSetCreatorGrant)
 	wire.ReportShardRecovery.Handle(server, s.handleReportShardRecovery)
 	wire.ReadAccess.Handle(server, s.handleReadAccess)
 	wire.Heartbeat.Handle(server, s.handleHeartbeat)

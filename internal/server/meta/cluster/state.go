@@ -29,7 +29,7 @@ const (
 	prefixSuspension       = 15 // volume name -> volume ID, from its restore until its members are confirmed
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
 	prefixApproval         = 17 // volume ID, device key -> signed wire.Approval
-	prefixRole             = 18 // device key, volume name -> wire.Role
+	prefixRole             = 18 // device or group key, volume name -> wire.Role, then the key of a group or expandedMarker
 	prefixGrant            = 19 // volume ID, key commitment, device key -> age file
 	prefixRecipient        = 20 // recipient hash -> age recipient
 	prefixInvitation       = 21 // volume ID, hash of the member name, invitation key -> wire.Invitation
@@ -37,9 +37,11 @@ const (
 	prefixAccessChange     = 23 // version -> wire.AccessChange
 
 	prefixDisabledDevice  = 24 // device key -> empty
-	prefixPendingExposure = 25 // device key -> the name of the last of its volumes whose key is exposed
+	prefixPendingExposure = 25 // device or group key -> the name of the last of its volumes whose key is exposed
 	prefixExposedEpoch    = 26 // volume ID -> the newest key epoch that a disabled device holds
 	prefixRetainedGrant   = 27 // volume ID, epoch, device key -> an administrator's grant, if only renewals have followed
+	prefixPerson          = 28 // name -> wire.Person
+	prefixDevicePerson    = 29 // device key -> the name under which it is enrolled
 
 	prefixSnapshot        = 40 // volume ID, name -> wire.SnapshotInfo
 	prefixPendingSnapshot = 41 // snapshot ID -> wire.PendingSnapshot

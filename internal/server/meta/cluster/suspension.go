@@ -46,9 +46,13 @@ func hasWithheldGrant(reader kv.Reader, id uint64) bool {
 	})
 }
 
+func isSuspended(reader kv.Reader, volumeName string) bool {
+	return reader.Get(encodeSuspensionKey(volumeName)) != nil
+}
+
 // checkMembersConfirmed fails if the members of a volume are suspended.
 func checkMembersConfirmed(reader kv.Reader, volumeName string) error {
-	if reader.Get(encodeSuspensionKey(volumeName)) != nil {
+	if isSuspended(reader, volumeName) {
 		return errcode.New(errcode.PermissionDenied, "volume %q was restored from a backup or by force-rejoin, and admits no member until an administrator of the cluster runs 'blindfs backup confirm'", volumeName)
 	}
 	return nil

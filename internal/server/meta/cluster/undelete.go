@@ -47,6 +47,9 @@ func applyDeleteVolume(tx *auditWriter, id uint64, alwaysDefersPurge bool) error
 	if err := checkNotHeld(snapshots...); err != nil || volume == nil || getPurgeTime(tx, volume.Name) != 0 {
 		return err
 	}
+	if len(volume.GroupKey) > 0 {
+		return errcode.New(errcode.InvalidArgument, "%q cannot be deleted; remove its people instead", volume.Name)
+	}
 	if len(snapshots) == 0 && !alwaysDefersPurge {
 		purgeVolume(tx, volume)
 		return nil
@@ -60,12 +63,12 @@ func applyDeleteVolume(tx *auditWriter, id uint64, alwaysDefersPurge bool) error
 	for _, schedule := range listSchedules(tx, id) {
 		tx.Delete(encodeDueKey(schedule))
 	}
-	for approvals := range slices.Chunk(listApprovals(tx, id), wire.MaxMembersPerRequest) {
-		change := &wire.AccessChange{Volume: id}
-		for _, stored := range approvals {
-			change.Principals = append(change.Principals, rpc.NewMemberPeer(stored.deviceKey).Name)
-		}
-		appendAccessChange(tx, change)
+	var principals []string
+	for _, stored := range listApprovals(tx, id) {
+		principals = append(principals, listPrincipals(tx, stored.decode())...)
+	}
+	for chunk := range slices.Chunk(principals, wire.MaxMembersPerRequest) {
+		appendAccessChange(tx, &wire.AccessChange{Volume: id, Principals: chunk})
 	}
 	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_BEGIN_DELETION, Volume: id, VolumeName: volume.Name})
 	return nil

@@ -3,13 +3,16 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -48,7 +51,7 @@ func validateVolume(volume *wire.Volume) error {
 		return err
 	}
 	switch {
-	case strings.ContainsAny(volume.Name, ":/"):
+	case strings.ContainsAny(strings.TrimPrefix(volume.Name, chain.GroupPrefix), ":/") || volume.Name == chain.GroupPrefix:
 		return errcode.New(errcode.InvalidArgument, "volume name %q contains ':' or '/'", volume.Name)
 	case volume.Id == 0:
 		return errcode.New(errcode.InvalidArgument, "volume %q has ID 0", volume.Name)
@@ -134,6 +137,9 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 		return err
 	}
 	volume := &wire.Volume{Id: request.Id, Name: request.Name, BlockSize: request.BlockSize, KeyEpoch: uint32(len(request.Keyring)), KeyCommitment: request.KeyCommitment, Delegations: request.Delegations}
+	if chain.IsGroupName(volume.Name) && len(request.Keyring) > 0 {
+		volume.GroupKey = chain.Hash(request.Keyring[0])
+	}
 	storeVolume(tx, volume)
 	tx.Set(nameKey, []byte(volume.Name))
 	for index, record := range request.Keyring {
@@ -174,8 +180,18 @@ func retireVolumeID(tx kv.Writer, id uint64) {
 }
 
 func (s *service) handleCreateVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, volume *wire.Volume) (*wire.Empty, error) {
+	if peer.IsMember {
+		if err := s.group.Read(ctx, func(reader kv.Reader) error { return checkCreator(reader, decodePrincipal(peer.Name), volume) }); err != nil {
+			return nil, err
+		}
+	}
 	if err := validateVolume(volume); err != nil {
 		return nil, err
+	}
+	if devices, _ := parseMembers(volume.Id, volume.Members); chain.IsGroupName(volume.Name) || slices.ContainsFunc(devices, device.needsFeatureLevel3) {
+		if err := s.requireLevelEverywhere(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return &wire.Empty{}, s.proposeCommand(ctx, origin, &wire.ClusterCommand{CreateVolume: volume, Caller: peer.Name}).err
 }
@@ -204,17 +220,23 @@ func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, 
 	return s.proposeAndEnforce(ctx, origin, peer, &wire.MemberCommand{DeleteVolume: request, AlwaysDeferPurge: true})
 }
 
-// handleGetVolume does not tell a device whether a volume exists unless it is a member.
+// handleGetVolume does not tell a device whether a volume exists unless it is a member. Any device gets a group's
+// records, because it may have to wrap a volume's key to that group.
 func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
 	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
 		return nil, err
 	}
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
-		if peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_NONE {
+		role, isGroup := wire.Role_ADMIN, chain.IsGroupName(request.Name)
+		if peer.IsMember {
+			role = getRole(reader, decodePrincipal(peer.Name), request.Name)
+		}
+		if role == wire.Role_NONE && !isGroup {
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
 		}
-		if err := checkMembersConfirmed(reader, request.Name); peer.IsMember && err != nil {
-			return err
+		suspensionErr := checkMembersConfirmed(reader, request.Name)
+		if peer.IsMember && suspensionErr != nil && !isGroup {
+			return suspensionErr
 		}
 		if err := checkNotDeleted(reader, request.Name, errcode.NotFound); err != nil && !request.IncludeDeleted {
 			return err
@@ -222,14 +244,17 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		if volume = wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(request.Name))); volume == nil {
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)
 		}
-		volume.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, request.DeviceKey))
+		volume.IsSuspended = isGroup && suspensionErr != nil
+		if !peer.IsMember || role != wire.Role_NONE && suspensionErr == nil {
+			volume.Grant, volume.GrantGroup = findGrant(reader, volume, request.DeviceKey)
+		}
 		volume.IsKeyRetired = getLowestKeyEpoch(reader, volume) > volume.KeyEpoch
-		if request.RetainedGrantEpoch != 0 {
+		if request.RetainedGrantEpoch != 0 && role == wire.Role_ADMIN {
 			volume.Grant = reader.Get(encodeRetainedGrantKey(volume.Id, request.RetainedGrantEpoch, request.DeviceKey))
 		}
 		volume.IsKeyRenewable = isKeyRenewable(reader, volume)
 		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
-		volume.IsReadOnly = peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Name) == wire.Role_READER
+		volume.IsReadOnly = role == wire.Role_READER
 		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
 			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
 			if len(request.DeviceKey) > 0 && !request.SupportsRenewals && needsFeatureLevel3(record) {
@@ -247,21 +272,43 @@ func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request 
 	if len(request.After) > MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "after has %d bytes, limit %d", len(request.After), MaxNameSize)
 	}
-	prefix := encodeVolumeKey("")
-	if peer.IsMember {
-		prefix = encodeRoleKey(decodePrincipal(peer.Name), "")
-	} else if request.Deleted {
-		prefix = encodeDeletionKey("")
+	deviceKey := request.DeviceKey
+	if len(deviceKey) == 0 && peer.IsMember {
+		deviceKey = decodePrincipal(peer.Name)
+	} else if len(deviceKey) != 0 && len(deviceKey) != ed25519.PublicKeySize {
+		return nil, errcode.New(errcode.InvalidArgument, "device_key has %d bytes, expected %d", len(deviceKey), ed25519.PublicKeySize)
 	}
-	response := &wire.ListVolumesResponse{}
+	response, after := &wire.ListVolumesResponse{}, request.After
+	if request.OnlyGroups {
+		after = max(after, chain.GroupPrefix)
+	}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
-		scanPrefix(reader, prefix, []byte(request.After+"\x00"), func(name, _ []byte) bool {
-			volume := wire.DecodeStored[wire.Volume](reader.Get(encodeVolumeKey(string(name))))
-			if volume.Delegations, volume.PurgeTime = nil, getPurgeTime(reader, volume.Name); request.IncludeDeleted || request.Deleted == (volume.PurgeTime != 0) {
+		addVolume := func(name string) bool {
+			if isGroup := chain.IsGroupName(name); isGroup && !request.IncludeGroups && !request.OnlyGroups || !isGroup && request.OnlyGroups {
+				return isGroup
+			}
+			volume := findVolumeByName(reader, name)
+			volume.Delegations, volume.DeniedNames, volume.CreatorGrant, volume.PurgeTime = nil, nil, nil, getPurgeTime(reader, name)
+			if len(deviceKey) > 0 {
+				volume.Role = getRole(reader, deviceKey, name)
+			}
+			if (len(deviceKey) == 0 || volume.Role != wire.Role_NONE) && (request.IncludeDeleted || request.Deleted == (volume.PurgeTime != 0)) {
 				response.Volumes = append(response.Volumes, volume)
 			}
 			return len(response.Volumes) < maxPageVolumes
-		})
+		}
+		if len(deviceKey) == 0 {
+			prefix := encodeVolumeKey("")
+			if request.Deleted {
+				prefix = encodeDeletionKey("")
+			}
+			scanPrefix(reader, prefix, []byte(after+"\x00"), func(name, _ []byte) bool { return addVolume(string(name)) })
+			return nil
+		}
+		if err := checkOwnPerson(reader, peer, getPersonName(reader, deviceKey)); len(request.DeviceKey) > 0 && err != nil {
+			return err
+		}
+		visitRoleNames(reader, append(listGroupKeys(listDeviceGroups(reader, deviceKey)), deviceKey), after, acceptAnyRole, addVolume)
 		return nil
 	})
 }
