@@ -9,13 +9,15 @@ Everything below needs feature level 3. Servers and operators still hold no key.
 A *renewal* is a keyring record that replaces the key and adds no authority. Its signing key is derived from the previous epoch key.
 So only a holder of that key can continue the chain, and a device that one honest epoch has left out can never do so again.
 
-- It lists the `excluded_devices`, which get no grant. They lose all authority from that record on, until an administrator's record drops their approvals. The root is never excluded.
+- It lists the newly `excluded_devices`, which get no grant. They lose all authority from that record on, until an administrator's record drops their approvals. The root is never excluded.
 - Its `member_hash` only pins the list. Approvals from before the last administrator's record (the *base*) must match the base's hash. Each later one needs the signature of a
   device that had authority in its epoch, and must match the hash of every renewal since. So a renewal cannot add a member, and an excluded device cannot backdate one.
 - A client verifies the base's signature and that of each later renewal, and stores the head only after it has checked the signing keys against the epoch keys.
 - Servers accept a renewal only from a writer, only while the key is exposed, and only if it excludes exactly the disabled devices.
 - Servers cannot check a renewal's grants or its sealed previous key, so a writer could make all older keys, and with them held snapshots, unreadable. They therefore keep
-  the recovery identity's grant of each epoch since the base. `recover` then signs a record that continues from the newest epoch that it can open, and voids those after it.
+  the administrators' grants of each epoch since the base. `volume repair-keyring` signs a record that continues from the newest epoch that it can open, and voids those after it.
+  `hold place` signs a new base, so no later renewal can take held data.
+- The leader lets one device at a time renew a key, for 5 s after its last request.
 
 ## Disabling
 
@@ -34,7 +36,7 @@ a device of that person. Both follow a comparison of fingerprints.
 - Granting a volume or group to a person approves each enrolled device there, with the flag `is_person`. So keyrings contain devices, and never a name that could be bound to other keys.
 - A device with that flag may approve a device of the same name, in at most its own role. `person approve` does so in each of the person's keyrings. Servers require the enrolment too.
 - Disabling one device also disables those that it enrolled, except the caller and those named with `--keep`.
-- Once all devices are disabled, the name can be enrolled again. That person has no access until it is granted again, and walls still apply.
+- Once all devices are disabled, the name can be enrolled again. That person has no access until it is granted again, `group sync` needs `--accept`, and walls still apply.
 
 ## Groups
 
@@ -46,17 +48,19 @@ an ML-KEM-768 with X25519 key, and the signing key of the next renewal. So a cli
 - A removal starts an epoch of the group, and then exposes its volumes as in steps 2 to 4.
 - If a group's key is exposed, a member renews it first. Any other client *expands* the group: it wraps the volume's key to each verified device of the group that is not disabled.
 - `group add` and `person approve` wrap the keys of expanded volumes to the new devices.
+- `group allow-create` approves the group's first renewal key as a creator. A member signs its own device's approval with it, and servers check that it is still a member.
 
 ## Walls
 
-`member deny` signs a record that lists the name and its known device keys, and removes those devices. Every later record repeats the list until `member allow`.
+`member deny` signs a record that lists the name, and removes its devices. Servers approve an enrolled device only under its own name. Each administrator's record repeats the list until `member allow`,
+and a client that does not know the field cannot open the volume.
 Such a volume expands all groups and leaves out the denied, so its key is never wrapped to a group's key. Clients and servers refuse approvals and grants for them.
 
 ## What holds
 
 | Against | Holds |
 | --- | --- |
-| A disabled, removed or walled person with their keys and every disk | Nothing written after the command returned can be decrypted. |
+| A disabled, removed or walled person with their keys and every disk | Nothing written after the command returned can be decrypted, unless as an administrator they have approved a device under another name. |
 | Servers or operators alone | They get no key, and add no recipient. They can disable anyone but the root. |
 | That person with a lying metadata server | As for a revocation, only for a client that has seen the next honest record of the volume and, for a member of a group, of that group. A stolen device can then also enrol another one for later grants. |
 | An enroller | It chooses who gets an unused or fully disabled name, and with a metadata server any name, for later grants. It cannot join an existing grant. |
@@ -71,3 +75,27 @@ Such a volume expands all groups and leaves out the denied, so its key is never 
 | A renewal signed by the writer's device | It needs a proof of membership, and for a group that group's chain, which a backup lacks. Knowing the previous key proves as much. |
 | Rotate every volume in the command | It needs every key. |
 | Refusal at the gates only | A request that has passed a gate can commit later. The shards' fences already close that. |
+
+## A review on paper
+
+A model that had not written the design listed 22 breaks of its first version.
+
+| Break | Outcome |
+| --- | --- |
+| A grant that is refused at apply stays in the Raft log, and its holder has no role, so nothing exposed that key | The refusal exposes it (`TestRefusedGrantExposesKey`). The leader checks first, so that only a race does. |
+| A leaver enrols devices faster than the client lists them; a thief's second device disables the first, and is then skipped | The state machine selects the devices, through disabled ones too (`TestPersonAddsAndReplacesDevices`). |
+| IT disables a partner, enrols the name, and the next sync grants it | `--accept`. The administrator who syncs can read those groups anyway. |
+| A restore forgets a disabling that no renewal has recorded | A backup carries the mark. After `force-rejoin` the commands must be repeated, and a volume's confirmation needs its groups'. |
+| Two false renewals destroy held snapshots, because only the root's grants were retained | See above. Open: unheld snapshots since a renewal that no administrator could open, and backups taken after it. Retaining every member's grants would take 100 MB per renewal of a large group. |
+| A global test for the root key can be gamed; a leaver approves a partner's key under its own name | The root is exempt per volume, and a device with two names needs its fingerprint. |
+| Approvals with `is_person` sign themselves or each other | Authority spreads from the base (`TestOnlyPersonsDeviceApprovesAnother`). |
+| A renewal looked like corruption to the third release; every writer renewed at once; exclusions grew quadratically | `GetVolume` says to upgrade; the lease; only new exclusions are listed. |
+| Devices approved under other names; a walled administrator of a group; new devices have no heads; enrolments have no backup | Not built. The docs state them, and `member deny` warns. |
+
+## Wrong guesses
+
+- I first meant to raise the shards' existing fence to the next epoch. Lookups check that fence too, so readers would have been locked out until a writer came. The exposed epoch is a second field, for changes only.
+- A step of the shards' fences waits for read leases, up to 2 s. With 64 entries per step, 100,000 volumes could have taken an hour. Exposures skip that wait, because the gates refuse the leases' renewal, and a step has 1,024.
+- My first sketch of the renewal carried a Merkle proof of the writer's membership, until I saw that sealing the previous key already needs that key.
+
+The figures are in [members.md](../docs/members.md#scale). The setup created 150 volumes a second with stored heads, and created and granted 300 without. I did not profile either.

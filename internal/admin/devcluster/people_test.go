@@ -33,7 +33,7 @@ func BenchmarkPeople(b *testing.B) {
 	dial := func(file *config.File, storesHeads bool) *client.Client {
 		clientConfig, err := file.ClientConfig()
 		require.NoError(b, err)
-		if !storesHeads { // Each costs two fsync calls under one lock, and the setup stands for many devices.
+		if !storesHeads { // Heads are written under one lock, and the setup stands for many devices.
 			clientConfig.Trust.HeadDirectory = ""
 		}
 		dialed, err := client.Dial(ctx, clientConfig)
