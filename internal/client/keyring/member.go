@@ -135,13 +135,15 @@ func (k *Keyring) verifyMembers(members []*wire.Member) ([]Device, error) {
 		}
 		device := describeMember(member, approval)
 		device.IsDisabled = !device.IsGroup && (device.IsDisabled && device.Key != k.root || k.exclusionEpochs[string(device.Key[:])] != 0)
-		if index > 0 && compareDevices(devices[index-1], device) >= 0 {
-			return nil, errcode.New(errcode.Corrupt, "device %v is out of order or repeated", device.Fingerprint())
-		}
 		devices[index], approvals[index], hashes[index] = device, approval, chain.Hash(member.Approval)
 	}
 	if err := k.verifySigners(members, approvals); err != nil {
 		return nil, err
+	}
+	for index := 1; index < len(devices); index++ {
+		if compareDevices(devices[index-1], devices[index]) >= 0 {
+			return nil, errcode.New(errcode.Corrupt, "device %v is out of order or repeated", devices[index].Fingerprint())
+		}
 	}
 	for _, record := range k.records[k.baseEpoch-1:] {
 		memberHash := sha256.New()
@@ -186,6 +188,7 @@ func (k *Keyring) verifySigners(members []*wire.Member, approvals []*wire.Approv
 			}
 			verified = append(verified, approval)
 		}
+		delete(unverified, string(signer.DeviceKey)) // A server can repeat the signer.
 	}
 	if len(verified) < len(approvals) {
 		return errcode.New(errcode.Corrupt, "%d approvals are signed by neither an administrator nor a device of the same person", len(approvals)-len(verified))
