@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
 
 func openBenchmarkStore(b *testing.B) *Store {
@@ -132,4 +133,33 @@ func BenchmarkOverwrites(b *testing.B) {
 	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
 	b.ReportMetric(float64(space.chargedBytes-startSpace.chargedBytes)/float64(space.putBytes-startSpace.putBytes), "write-amplification")
 	b.ReportMetric(float64(maxDiskBytes>>20), "max-disk-MiB")
+}
+
+// BenchmarkIndexChanges measures the life of a fragment in the index alone: its put, confirmation, inspection and deletion.
+func BenchmarkIndexChanges(b *testing.B) {
+	const pageSize, pageCount = 4096, 32
+	s := openStore(b, vfs.NewMem(), func(options *Options) { options.CacheBytes = DefaultCacheBytes })
+	changes := make([]Change, pageSize)
+	applyPage := func(kind ChangeKind, firstID int) {
+		for index := range changes {
+			r := newRange(firstID+index, 3, 2)
+			changes[index] = Change{Kind: kind, Key: r.Key(), Blocks: r.Blocks()}
+		}
+		_, err := s.Apply(changes)
+		require.NoError(b, err)
+	}
+	for firstID := 0; firstID < b.N; firstID += pageSize {
+		for id := firstID; id < firstID+pageSize; id++ {
+			p := s.newPut(newRange(id, 3, 2), testOperation, func(error) {})
+			if err := s.admitPut(p, false, true); err != nil {
+				b.Fatal(err)
+			}
+			p.finishRecord(segmentlog.Position{Segment: 100 + uint64(id/2000), Offset: uint32(id % 2000 * 8500)}, nil)
+		}
+		applyPage(Confirm, firstID)
+		applyPage(Inspect, max(firstID-pageSize, 0))
+		if firstID >= pageCount*pageSize {
+			applyPage(Delete, firstID-pageCount*pageSize)
+		}
+	}
 }

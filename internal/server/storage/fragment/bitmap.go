@@ -10,54 +10,54 @@ import (
 
 const bitmapSize = format.FragmentBlocks / 8
 
-// Bitmap is a set of blocks of one window. Bit i stands for the block Window*FragmentBlocks + i.
-type Bitmap [format.FragmentBlocks / 64]uint64
+// Bitmap is a set of blocks of one window. Bit i stands for the block Window*FragmentBlocks + i. It is not an array,
+// because the compiler keeps those in memory, where each copy waits for the stores before it.
+type Bitmap struct{ word0, word1, word2, word3 uint64 }
+
+// The four words must hold exactly one window.
+var _ [format.FragmentBlocks]struct{} = [4 * 64]struct{}{}
+
+func (b Bitmap) getWords() [4]uint64 { return [...]uint64{b.word0, b.word1, b.word2, b.word3} }
+
+// getMaskBelow returns the bits of one word below index, which may be out of range.
+func getMaskBelow(index int) uint64 { return 1<<uint(max(index, 0)) - 1 }
+
+func newBitmapBelow(end int) Bitmap {
+	return Bitmap{getMaskBelow(end), getMaskBelow(end - 64), getMaskBelow(end - 128), getMaskBelow(end - 192)}
+}
 
 // NewBitmap returns the set of count bits from first on.
-func NewBitmap(first, count int) (b Bitmap) {
-	if low := uint(first) % 64; uint(first) < format.FragmentBlocks && uint(count) <= 64-low {
-		b[first/64] = (1<<uint(count) - 1) << low
-		return b
-	}
-	for word := range b {
-		low, high := max(first-64*word, 0), min(first+count-64*word, 64)
-		if low < high {
-			b[word] = (1<<(high-low) - 1) << low
-		}
-	}
-	return b
+func NewBitmap(first, count int) Bitmap {
+	return newBitmapBelow(first + count).AndNot(newBitmapBelow(first))
 }
 
 // Has reports whether bit index is set.
-func (b Bitmap) Has(index int) bool { return b[index/64]&(1<<(index%64)) != 0 }
+func (b Bitmap) Has(index int) bool { return b.getWords()[index/64]&(1<<(index%64)) != 0 }
 
 // Set sets bit index.
-func (b *Bitmap) Set(index int) { b[index/64] |= 1 << (index % 64) }
+func (b *Bitmap) Set(index int) { *b = b.Or(NewBitmap(index, 1)) }
 
 // IsEmpty reports whether no bit is set.
-func (b Bitmap) IsEmpty() bool { return b[0]|b[1]|b[2]|b[3] == 0 }
+func (b Bitmap) IsEmpty() bool { return b.word0|b.word1|b.word2|b.word3 == 0 }
 
 // Count returns the number of set bits.
-func (b Bitmap) Count() (count int) {
-	for _, word := range b {
-		count += bits.OnesCount64(word)
-	}
-	return count
+func (b Bitmap) Count() int {
+	return bits.OnesCount64(b.word0) + bits.OnesCount64(b.word1) + bits.OnesCount64(b.word2) + bits.OnesCount64(b.word3)
 }
 
 // And returns the intersection.
 func (b Bitmap) And(other Bitmap) Bitmap {
-	return Bitmap{b[0] & other[0], b[1] & other[1], b[2] & other[2], b[3] & other[3]}
+	return Bitmap{b.word0 & other.word0, b.word1 & other.word1, b.word2 & other.word2, b.word3 & other.word3}
 }
 
 // Or returns the union.
 func (b Bitmap) Or(other Bitmap) Bitmap {
-	return Bitmap{b[0] | other[0], b[1] | other[1], b[2] | other[2], b[3] | other[3]}
+	return Bitmap{b.word0 | other.word0, b.word1 | other.word1, b.word2 | other.word2, b.word3 | other.word3}
 }
 
 // AndNot returns the difference.
 func (b Bitmap) AndNot(other Bitmap) Bitmap {
-	return Bitmap{b[0] &^ other[0], b[1] &^ other[1], b[2] &^ other[2], b[3] &^ other[3]}
+	return Bitmap{b.word0 &^ other.word0, b.word1 &^ other.word1, b.word2 &^ other.word2, b.word3 &^ other.word3}
 }
 
 // Runs yields the first index and the length of each run of set bits.
@@ -69,7 +69,7 @@ func (b Bitmap) Runs() iter.Seq2[int, int] {
 			if !yield(first, end-first) {
 				return
 			}
-			remaining = remaining.AndNot(NewBitmap(first, end-first))
+			remaining = remaining.AndNot(newBitmapBelow(end))
 		}
 	}
 }
@@ -77,7 +77,7 @@ func (b Bitmap) Runs() iter.Seq2[int, int] {
 // iterateIndices yields the index of each set bit.
 func (b Bitmap) iterateIndices() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for word, value := range b {
+		for word, value := range b.getWords() {
 			for ; value != 0; value &= value - 1 {
 				if !yield(64*word + bits.TrailingZeros64(value)) {
 					return
@@ -89,24 +89,25 @@ func (b Bitmap) iterateIndices() iter.Seq[int] {
 
 // findFirst returns the index of the first set bit, or FragmentBlocks.
 func (b Bitmap) findFirst() int {
-	for word, value := range b {
-		if value != 0 {
-			return 64*word + bits.TrailingZeros64(value)
-		}
+	switch {
+	case b.word0 != 0:
+		return bits.TrailingZeros64(b.word0)
+	case b.word1 != 0:
+		return 64 + bits.TrailingZeros64(b.word1)
+	case b.word2 != 0:
+		return 128 + bits.TrailingZeros64(b.word2)
 	}
-	return format.FragmentBlocks
+	return 192 + bits.TrailingZeros64(b.word3)
 }
 
 func appendBitmap(data []byte, b Bitmap) []byte {
-	for _, word := range b {
+	for _, word := range b.getWords() {
 		data = binary.LittleEndian.AppendUint64(data, word)
 	}
 	return data
 }
 
-func decodeBitmap(data []byte) (b Bitmap) {
-	for word := range b {
-		b[word] = binary.LittleEndian.Uint64(data[8*word:])
-	}
-	return b
+func decodeBitmap(data []byte) Bitmap {
+	order := binary.LittleEndian
+	return Bitmap{order.Uint64(data), order.Uint64(data[8:]), order.Uint64(data[16:]), order.Uint64(data[24:])}
 }

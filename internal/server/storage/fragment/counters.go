@@ -2,7 +2,6 @@ package fragment
 
 import (
 	"encoding/binary"
-	"maps"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -51,19 +50,29 @@ type segmentUsage struct {
 // counters are sums over the index entries. They are saved with each checkpoint.
 type counters struct {
 	segments      map[uint64]segmentUsage
-	groups        map[uint32]GroupStats
-	usedBytes     int64 // of all segments
+	groups        map[uint32]*groupCounters // keeps the groups that have become empty
+	usedBytes     int64                     // of all segments
 	dirtySegments map[uint64]struct{}
-	dirtyGroups   map[uint32]struct{}
-	digests       map[uint32]*groupDigest // not saved
+}
+
+type groupCounters struct {
+	GroupStats
+	isDirty bool
+	digest  groupDigest // not saved
 }
 
 func newCounters() counters {
-	return counters{
-		segments: map[uint64]segmentUsage{}, dirtySegments: map[uint64]struct{}{},
-		groups: map[uint32]GroupStats{}, dirtyGroups: map[uint32]struct{}{},
-		digests: map[uint32]*groupDigest{},
+	return counters{segments: map[uint64]segmentUsage{}, dirtySegments: map[uint64]struct{}{}, groups: map[uint32]*groupCounters{}}
+}
+
+// getGroup creates the counters of a group on first use.
+func (c *counters) getGroup(group uint32) *groupCounters {
+	counters := c.groups[group]
+	if counters == nil {
+		counters = new(groupCounters)
+		c.groups[group] = counters
 	}
+	return counters
 }
 
 // getStats returns the share of e in the counters of its group.
@@ -92,19 +101,14 @@ func (c *counters) replaceEntry(key Key, previous, next *entry) (isGroupEmpty bo
 			c.addUsedBytes(l.position.Segment, -getUsedBytes(l.live))
 		}
 	}
+	group, removed := c.getGroup(key.Group), previous.getStats()
 	if before, after := previous.getConfirmed(), next.getConfirmed(); before != after {
-		c.getGroupDigest(key.Group).delta += key.GetDigest(after.AndNot(before)) - key.GetDigest(before.AndNot(after))
+		group.digest.delta += key.GetDigest(after.AndNot(before)) - key.GetDigest(before.AndNot(after))
 	}
-	stats, removed := c.groups[key.Group], previous.getStats()
-	stats.Add(next.getStats())
-	stats.Add(GroupStats{-removed.LiveBytes, -removed.FragmentCount, -removed.UnconfirmedCount, -removed.DamagedCount})
-	c.dirtyGroups[key.Group] = struct{}{}
-	if stats.FragmentCount == 0 {
-		delete(c.groups, key.Group)
-		return true
-	}
-	c.groups[key.Group] = stats
-	return false
+	group.Add(next.getStats())
+	group.Add(GroupStats{-removed.LiveBytes, -removed.FragmentCount, -removed.UnconfirmedCount, -removed.DamagedCount})
+	group.isDirty = true
+	return group.FragmentCount == 0
 }
 
 // getUsedBytes returns the log space that the live blocks of a record would need after compaction.
@@ -142,17 +146,18 @@ func (c *counters) saveChanges(setValue func(key, value []byte)) {
 		}
 		setValue(binary.BigEndian.AppendUint64([]byte{segmentTable}, number), value)
 	}
-	for group := range c.dirtyGroups {
-		digest := c.getGroupDigest(group)
-		digest.publishedDelta = digest.delta
+	for group, stats := range c.groups {
+		if !stats.isDirty {
+			continue
+		}
+		stats.digest.publishedDelta, stats.isDirty = stats.digest.delta, false
 		var value []byte
-		if stats, ok := c.groups[group]; ok {
+		if stats.FragmentCount > 0 {
 			value = encodeIntegers(stats.LiveBytes, stats.FragmentCount, stats.UnconfirmedCount, stats.DamagedCount)
 		}
 		setValue(binary.BigEndian.AppendUint32([]byte{groupTable}, group), value)
 	}
 	clear(c.dirtySegments)
-	clear(c.dirtyGroups)
 }
 
 func (c *counters) loadSegment(key, value []byte) (bool, error) {
@@ -165,7 +170,7 @@ func (c *counters) loadSegment(key, value []byte) (bool, error) {
 
 func (c *counters) loadGroup(key, value []byte) (bool, error) {
 	d := decoder{data: value}
-	c.groups[binary.BigEndian.Uint32(key[1:])] = GroupStats{
+	c.getGroup(binary.BigEndian.Uint32(key[1:])).GroupStats = GroupStats{
 		LiveBytes: d.readInt(), FragmentCount: d.readInt(), UnconfirmedCount: d.readInt(), DamagedCount: d.readInt(),
 	}
 	return true, d.finish("group counter")
@@ -175,7 +180,13 @@ func (c *counters) loadGroup(key, value []byte) (bool, error) {
 func (s *Store) GetGroupStats() map[uint32]GroupStats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return maps.Clone(s.counters.groups)
+	stats := make(map[uint32]GroupStats, len(s.counters.groups))
+	for group, counters := range s.counters.groups {
+		if counters.FragmentCount > 0 {
+			stats[group] = counters.GroupStats
+		}
+	}
+	return stats
 }
 
 // GetStats returns the store's counters. The index's share of DiskBytes is up to a second old.
@@ -199,7 +210,7 @@ func (s *Store) GetStats() Stats {
 
 func (c *counters) sumGroups() (total GroupStats) {
 	for _, group := range c.groups {
-		total.Add(group)
+		total.Add(group.GroupStats)
 	}
 	return total
 }

@@ -18,28 +18,21 @@ type groupDigest struct {
 
 // GetDigest returns the digest of some blocks of the fragment.
 func (k Key) GetDigest(blocks Bitmap) (digest format.Digest) {
-	for r := range k.Ranges(blocks) {
-		digest += format.GetRangeDigest(r.Volume, r.File, r.WriteID, r.FirstBlock, r.FirstBlock+uint64(r.BlockCount))
+	for first, count := range blocks.Runs() {
+		firstBlock := k.Window*format.FragmentBlocks + uint64(first)
+		digest += format.GetRangeDigest(k.Volume, k.File, k.WriteID, firstBlock, firstBlock+uint64(count))
 	}
 	return digest
 }
 
 func (e *entry) getConfirmed() Bitmap { return e.getLive().AndNot(e.unconfirmed) }
 
-// getGroupDigest creates the record of a group on first use.
-func (c *counters) getGroupDigest(group uint32) *groupDigest {
-	if c.digests[group] == nil {
-		c.digests[group] = new(groupDigest)
-	}
-	return c.digests[group]
-}
-
 // GetDigest returns the digest of the live, confirmed blocks of a group. The first call for a group
 // scans its index entries, and later ones take constant time.
 func (s *Store) GetDigest(group uint32) (format.Digest, error) {
 	for {
 		s.mutex.Lock()
-		digest, err := *s.counters.getGroupDigest(group), s.err
+		digest, err := s.counters.getGroup(group).digest, s.err
 		s.mutex.Unlock()
 		if err != nil || digest.isScanned {
 			return digest.initial + digest.delta, err
@@ -57,7 +50,7 @@ func (s *Store) scanDigest(group uint32) error {
 	releaseLock := sync.OnceFunc(s.checkpointLock.release)
 	defer releaseLock()
 	s.mutex.Lock()
-	digest := s.counters.getGroupDigest(group)
+	digest := &s.counters.getGroup(group).digest
 	initial := -digest.publishedDelta
 	s.mutex.Unlock()
 	err := s.scanEntries(encodeGroupPrefix(group), nil, func(key Key, e *entry) bool {

@@ -67,8 +67,8 @@ func (e *entry) getFlags() (flags entryFlags) {
 
 // getLocated returns the blocks that have a location.
 func (e *entry) getLocated() (located Bitmap) {
-	for _, l := range e.locations {
-		located = located.Or(l.live)
+	for index := range e.locations {
+		located = located.Or(e.locations[index].live)
 	}
 	return located
 }
@@ -77,8 +77,8 @@ func (e *entry) getLive() Bitmap { return e.getLocated().AndNot(e.damaged) }
 
 // getLiveAt returns the blocks whose current copy is in the record at position.
 func (e *entry) getLiveAt(position segmentlog.Position) Bitmap {
-	for _, l := range e.locations {
-		if l.position == position {
+	for index := range e.locations {
+		if l := &e.locations[index]; l.position == position {
 			return l.live
 		}
 	}

@@ -95,7 +95,7 @@ func (s *Store) addToFilters(key Key) {
 // getFilterSize returns the capacity of a group's next filter, and its share of the memory. The caller holds the mutex.
 func (s *Store) getFilterSize(group uint32) (keyCount, maxBytes int64) {
 	total, headroom := s.counters.sumGroups(), 8*int64(s.cache.maxChangeCount)
-	keyCount = s.counters.groups[group].FragmentCount*3/2 + headroom/int64(max(len(s.filters), minFilterCount))
+	keyCount = s.counters.getGroup(group).FragmentCount*3/2 + headroom/int64(max(len(s.filters), minFilterCount))
 	share := float64(keyCount) / float64(total.FragmentCount*3/2+headroom)
 	return keyCount, int64(share * float64(max(s.options.CacheBytes/8, total.LiveBytes/filterDivisor)))
 }

@@ -38,7 +38,7 @@ func TestFiltersOfLargeServerAreAccurateAndBounded(t *testing.T) {
 	s := &Store{options: Options{CacheBytes: DefaultCacheBytes}, counters: newCounters()}
 	setFragmentCount := func(count int64) {
 		for group := range uint32(groupCount) {
-			s.counters.groups[group] = GroupStats{LiveBytes: int64(26e12) / groupCount, FragmentCount: count}
+			s.counters.getGroup(group).GroupStats = GroupStats{LiveBytes: int64(26e12) / groupCount, FragmentCount: count}
 		}
 	}
 	setFragmentCount(fragmentsPerGroup)

@@ -48,9 +48,9 @@ func benchmarkLargeIndex(b *testing.B, fragmentsPerFile int) {
 		s.mutex.Lock()
 		err := s.waitForCache()
 		s.cache.setEntry(s.cache.addEntry(s.hashKey(key), &key, &entry{}), &e)
-		stats := s.counters.groups[key.Group]
-		stats.Add(GroupStats{FragmentCount: 1, LiveBytes: format.SealedBlockSize})
-		s.counters.groups[key.Group], s.counters.dirtyGroups[key.Group] = stats, struct{}{}
+		group := s.counters.getGroup(key.Group)
+		group.Add(GroupStats{FragmentCount: 1, LiveBytes: format.SealedBlockSize})
+		group.isDirty = true
 		s.mutex.Unlock()
 		require.NoError(b, err)
 	}
