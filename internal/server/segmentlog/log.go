@@ -108,6 +108,8 @@ type Log struct {
 	renewalPosition Position
 	// submitHook runs Submit. It is nil without Options.Executor.
 	submitHook *executor.Hook
+	async      *asyncWriter
+	isWriting  bool
 
 	mutex       failstop.Mutex // never held during I/O
 	batchQueued sync.Cond
@@ -156,7 +158,8 @@ func Open(options Options) (*Log, error) {
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if options.Executor != nil {
-		l.submitHook = options.Executor.NewHook(l.Submit)
+		l.submitHook = options.Executor.NewHook(l.submitOnExecutor)
+		l.startAsyncWriter()
 	}
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)
