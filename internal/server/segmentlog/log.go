@@ -108,8 +108,6 @@ type Log struct {
 	renewalPosition Position
 	// submitHook runs Submit. It is nil without Options.Executor.
 	submitHook *executor.Hook
-	async      *asyncWriter
-	isWriting  bool
 
 	mutex       failstop.Mutex // never held during I/O
 	batchQueued sync.Cond
@@ -158,8 +156,7 @@ func Open(options Options) (*Log, error) {
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if options.Executor != nil {
-		l.submitHook = options.Executor.NewHook(l.submitOnExecutor)
-		l.startAsyncWriter()
+		l.submitHook = options.Executor.NewHook(l.Submit)
 	}
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)

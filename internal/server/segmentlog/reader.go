@@ -82,10 +82,6 @@ func (l *Log) ReadAt(position Position, offset int, destination []byte) error {
 
 // TryReadAt is like ReadAt, but never waits for the disk. It reports whether it has filled destination.
 func (l *Log) TryReadAt(position Position, offset int, destination []byte) bool {
-	if mirror := l.getMirror(position.Segment); mirror != nil {
-		copy(destination, mirror[position.GetPayloadRange(offset, 0).Offset:])
-		return true
-	}
 	_, h, _ := l.acquireOpenHandle(position.Segment)
 	if h == nil {
 		return false

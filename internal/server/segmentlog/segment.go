@@ -139,7 +139,6 @@ func (l *Log) startSegment(number uint64, reserve *reserveFile) error {
 	if err != nil {
 		return err
 	}
-	l.openDirect(&segment)
 	l.mutex.Lock()
 	l.addSegment(segment)
 	l.active = newHandle(segment, file)

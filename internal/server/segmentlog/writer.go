@@ -63,18 +63,6 @@ func (l *Log) getTailBatch() *batch {
 	return b
 }
 
-func (l *Log) submitOnExecutor() {
-	l.mutex.Lock()
-	if l.startAsyncWrite() {
-		return
-	}
-	isBusy := l.async != nil && l.isWriting
-	l.mutex.Unlock()
-	if !isBusy {
-		l.Submit()
-	}
-}
-
 // Submit starts the write of the appended records.
 func (l *Log) Submit() {
 	l.mutex.Lock()
@@ -121,13 +109,12 @@ func (l *Log) runWriter() {
 func (l *Log) takeBatch() *batch {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.isWriting || !l.closed && (len(l.queue) == 0 || !l.queue[0].isSubmitted) {
+	for !l.closed && (len(l.queue) == 0 || !l.queue[0].isSubmitted) {
 		l.batchQueued.Wait()
 	}
 	if len(l.queue) == 0 {
 		return nil
 	}
-	l.isWriting = true
 	b := l.queue[0]
 	l.queue = slices.Delete(l.queue, 0, 1)
 	return b
@@ -147,15 +134,6 @@ func (l *Log) writeBatch(b *batch) error {
 		return nil
 	}
 	l.renewPreallocation(b.start)
-	padded := l.encodeBatch(b)
-	if err := writeDurably(l.active.file, padded, int64(b.start.Offset)); err != nil {
-		return err
-	}
-	l.recordWrite(b, int64(b.start.Offset)+int64(len(padded)))
-	return nil
-}
-
-func (l *Log) encodeBatch(b *batch) []byte {
 	segment := l.getActiveSegment()
 	offset := 0
 	for _, h := range b.headers {
@@ -174,18 +152,14 @@ func (l *Log) encodeBatch(b *batch) []byte {
 	}
 	padded := append(b.data, make([]byte, paddedEnd-end)...) //nolint:gocritic // b.data keeps its length
 	b.data = padded[:length]
-	if mirror := l.getMirror(b.start.Segment); mirror != nil {
-		copy(mirror[start:], padded)
+	if err := writeDurably(l.active.file, padded, start); err != nil {
+		return err
 	}
-	return padded
-}
-
-func (l *Log) recordWrite(b *batch, paddedEnd int64) {
-	segment := l.getActiveSegment()
-	segment.Size, segment.FileSize = int64(b.start.Offset)+int64(len(b.data)), max(segment.FileSize, paddedEnd)
+	segment.Size, segment.FileSize = end, max(segment.FileSize, paddedEnd)
 	l.mutex.Lock()
 	l.updateLastSegment(segment)
 	l.mutex.Unlock()
+	return nil
 }
 
 // writeDurably writes and syncs data. The disk works on one chunk while the next is copied.
@@ -224,7 +198,6 @@ func (l *Log) failBatches(first *batch, err error) {
 func (l *Log) finishBatch(b *batch, err error) {
 	l.mutex.Lock()
 	l.undeliveredCount++
-	l.isWriting = false
 	l.mutex.Unlock()
 	if e := l.options.Executor; e == nil || !e.Post(func() { l.deliverResults(b, err) }) {
 		l.deliverResults(b, err)
@@ -251,9 +224,6 @@ func (l *Log) deliverResults(b *batch, err error) {
 	defer l.mutex.Unlock()
 	l.pendingBytes.Add(-int64(len(b.data)))
 	l.undeliveredCount--
-	if l.async != nil && len(l.queue) > 0 {
-		l.submitHook.Schedule()
-	}
 	l.batchDone.Broadcast()
 	if len(l.freeBatches) < maxFreeBatches && cap(b.data) <= 3*maxBatchSize {
 		*b = batch{data: b.data[:0], headers: b.headers[:0], callbacks: b.callbacks[:0]}

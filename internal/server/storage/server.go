@@ -29,8 +29,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,8 +112,7 @@ func Start(config Config) (*Server, error) {
 	}
 	config.setDefaults()
 	groups := &groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval}
-	executorCount, _ := strconv.Atoi(os.Getenv("BLINDFS_STORAGE_EXECUTORS"))
-	executors := make([]*executor.Executor, cmp.Or(executorCount, executor.GetDefaultCount()))
+	executors := make([]*executor.Executor, executor.GetDefaultCount())
 	for index := range executors {
 		executors[index] = executor.New()
 	}
@@ -157,9 +154,7 @@ func Start(config Config) (*Server, error) {
 	for index, e := range executors {
 		s.forwardPools = append(s.forwardPools, rpc.NewPool(config.Network))
 		s.forwardPools[index].SetExecutor(e)
-		if os.Getenv("BLINDFS_EAGER_FORWARDS") == "" {
-			s.forwardPools[index].EnableBatching(rpc.RoleStorage)
-		}
+		s.forwardPools[index].EnableBatching(rpc.RoleStorage)
 	}
 	var connectionCount atomic.Uint32 // Peers bring most of the puts, so their connections are spread too.
 	s.rpcServer.SetExecutorSelector(func(rpc.Peer) *executor.Executor { return executors[connectionCount.Add(1)%uint32(len(executors))] })
