@@ -149,8 +149,11 @@ func TestWritersReplaceKeyOfDisabledDevice(t *testing.T) {
 				log.takeSealed()
 				_, err = readFile(t, leaverVolume, file)
 				require.ErrorIs(t, err, errcode.PermissionDenied)
-				_, err = openVolume(t, reader).Resolve(ctx, []string{"brief"})
+				readerVolume := openVolume(t, reader)
+				_, err = readerVolume.Resolve(ctx, []string{"brief"})
 				require.NoError(t, err, "a reader needs no renewal")
+				_, err = readerVolume.SetLock(ctx, file, lock.Lock{Mode: lock.Shared, First: 200, Last: 299})
+				require.ErrorContains(t, err, "a reader can take no lock")
 
 				time.Sleep(2 * time.Second) // The shard releases the lock of the ended session.
 				require.NoError(t, change(ctx, writerVolume, file))

@@ -378,3 +378,38 @@ func TestGroupChangesBesideWriters(t *testing.T) {
 		require.Len(f, contents, int(recordCount.Load()))
 	})
 }
+
+// The grants of an expansion are staged before a removal from the group, and the epoch starts after it.
+func TestExpansionIsRefusedAfterRemovalFromGroup(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		f.enrolPerson("carol")
+		_, err := f.administrator.Deny(ctx, volumeName, "carol")
+		require.NoError(f, err)
+		current, err := f.administrator.OpenKeyring(ctx, volumeName)
+		require.NoError(f, err)
+		listDevices := func(opened *keyring.Keyring) []keyring.Device {
+			page, err := session.CallCluster(ctx, f.administrator.Client, wire.ListMembers, &wire.ListMembersRequest{Volume: opened.VolumeID(), KeyEpoch: opened.Epoch(), IncludeRecipients: true})
+			require.NoError(f, err)
+			devices, err := opened.VerifyMembers(page.Members)
+			require.NoError(f, err)
+			return devices
+		}
+		rotation := keyring.NewRotation()
+		request, remaining, err := current.Rotate(rotation, listDevices(current), func(d keyring.Device) wire.Role { return d.Role })
+		require.NoError(f, err)
+		staged := &wire.StageGrantsRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), KeyCommitment: rotation.Commitment()}
+		for _, device := range append(remaining, listDevices(f.openNewestGroupKeyring(f.administrator))...) {
+			grant, err := current.BuildGrant(rotation, device)
+			require.NoError(f, err)
+			staged.Grants = append(staged.Grants, &wire.StageGrantsRequest_Grant{DeviceKey: device.Key[:], Grant: grant})
+		}
+		_, err = session.CallCluster(ctx, f.administrator.Client, wire.StageGrants, staged)
+		require.NoError(f, err)
+
+		require.NoError(f, f.administrator.RemoveFromGroup(ctx, groupName, []string{"bob"}))
+		_, err = session.CallCluster(ctx, f.administrator.Client, wire.StartEpoch, request)
+		require.ErrorContains(f, err, "has lost its access")
+		f.requireLockedOut(f.bob, f.alice)
+	})
+}

@@ -35,3 +35,24 @@ func TestShardsAreFencedBeforeTheReply(t *testing.T) {
 		}
 	})
 }
+
+// A change that has passed a gate before the exposure can reach its shard after it.
+func TestShardsRefuseExposedEpochOnlyInChanges(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		identity, _, trust, err := keyring.NewOrganization()
+		require.NoError(c, err)
+		volume, err := keyring.Create("exposed", identity, trust)
+		require.NoError(c, err)
+		mustCall(c, format.ClusterGroup, wire.CreateVolume, volume)
+		key := identity.VerifyingKey()
+		mustCall(c, format.ClusterGroup, wire.DisableDevices, &wire.DisableDevicesRequest{MemberName: "admin", Devices: []*wire.FindMemberDevicesResponse_Device{{Key: key[:]}}})
+		for _, replica := range c.servers[0].shards[1 : 1+c.servers[0].router.GetShardCount()] {
+			require.NoError(c, replica.group.Read(c.Context(), func(reader kv.Reader) error {
+				fence := content.LoadVolumeFence(reader, format.VolumeID(volume.Id))
+				require.EqualValues(c, 2, fence.GetLowestNewKeyEpoch(), "shard %d", replica.Index)
+				require.Zero(c, fence.KeyEpoch, "shard %d", replica.Index)
+				return nil
+			}))
+		}
+	})
+}
