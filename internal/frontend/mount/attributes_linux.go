@@ -89,12 +89,15 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		} else {
 			n.newHandles.Delete(in.Pid)
 		}
+		_, endsCreation := n.creatingThreads.LoadAndDelete(in.Pid)
 		// No raise waits for this request, so it can outlast them all.
 		return retryOutdatedSize(math.MaxInt, func() error {
 			origin := newOrigin(in.Pid)
 			info, err := f.volume.Stat(ctx, n.id)
 			if n.describeReclaimed(err, &out.Attr) {
 				return nil
+			} else if err != nil && endsCreation {
+				return failAfterEffect(err)
 			} else if err != nil {
 				return err
 			}

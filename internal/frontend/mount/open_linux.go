@@ -65,14 +65,15 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 }
 
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
+	var hasEffect bool
+	status := f.handleEntry(interrupt, &in.InHeader, name, &out.EntryOut, func(ctx context.Context, parent *node) (namespace.Info, error) {
 		var occupant nameOccupant
 		inode := describeInode(in.Caller, in.Mode)
 		inode.IsHeld = true
 		for {
 			var history content.WriteHistory
 			info, err := f.requireLocks(parent, in.Pid).Create(ctx, parent.describeDirectory(), name, inode)
-			hasEffect := err == nil || in.Flags&syscall.O_TRUNC != 0
+			hasEffect = err == nil || in.Flags&syscall.O_TRUNC != 0
 			if errors.Is(err, errcode.Exists) && in.Flags&syscall.O_EXCL == 0 {
 				if info, err = f.openExisting(ctx, parent, name, in, &history); errors.Is(err, errcode.NotFound) || errors.Is(err, content.ErrNameChanged) {
 					continue
@@ -88,12 +89,24 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err == nil {
 				out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 				f.handles.get(out.Fh).file.IncludeCommit(&history)
-			} else if hasEffect && !errors.Is(err, errcode.FileDeleted) {
-				err = errcode.NewOutcomeUnknown(err)
+			} else if hasEffect {
+				err = failAfterEffect(err)
 			}
 			return info, err
 		}
 	})
+	if status.Ok() && hasEffect { // The kernel sends a GETATTR before open returns, and returns its error.
+		f.nodes.get(out.NodeId).creatingThreads.Store(in.Pid, nil)
+	}
+	return status
+}
+
+// failAfterEffect keeps the error of an open that has created or truncated its file from saying that nothing has changed.
+func failAfterEffect(cause error) error {
+	if errors.Is(cause, errcode.FileDeleted) {
+		return cause
+	}
+	return errcode.NewOutcomeUnknown(cause)
 }
 
 const (

@@ -42,7 +42,7 @@ type prober struct {
 	lookups sync.Map
 	// resettingThreads maps each thread of resetKernelSize to whether node.lowerings counts it.
 	resettingThreads sync.Map
-	// permissionThreads has that of each thread of startPermissionProbe, whose requests need no round trip.
+	// permissionThreads has that of each thread of startPermissionProbe and cacheDirectory, whose requests need no round trip.
 	permissionThreads sync.Map
 }
 
@@ -71,7 +71,13 @@ func (p *prober) close() { p.parent.Close() }
 // cacheDirectory makes the kernel look up the probes' directory. It returns the ID of the connection, which is its device number.
 func (p *prober) cacheDirectory() (connectionID uint32, err error) {
 	var stat unix.Statx_t
-	err = <-p.device.startDetached(func() error { return statCached(*p.directoryPath.Load(), &stat) })
+	err = <-p.device.startDetached(func() error {
+		// A mount that programs can already see must not fail to start because the cluster is unreachable.
+		threadID := uint32(unix.Gettid())
+		p.permissionThreads.Store(threadID, nil)
+		defer p.permissionThreads.Delete(threadID)
+		return statCached(*p.directoryPath.Load(), &stat)
+	})
 	p.connectionID.Store(stat.Dev_minor)
 	return stat.Dev_minor, err
 }

@@ -47,8 +47,10 @@ type node struct {
 	probedChangeCount uint64
 	// newHandles maps a thread to the *openHandle that its next SETATTR may truncate.
 	newHandles sync.Map
-	lockUses   lockUses
-	writes     writeOrder
+	// creatingThreads has the threads whose CREATE has had an effect, and whose open has yet to check the permissions.
+	creatingThreads sync.Map
+	lockUses        lockUses
+	writes          writeOrder
 	// pageReadTime is the logical time at which the last READ into the page cache ended.
 	pageReadTime atomic.Uint64
 	pages        pageGate
