@@ -195,11 +195,6 @@ func (m *Method[Request, Response]) HandleInline(server *Server, handle func(cal
 	m.HandleCall(server, func(call Call[Response], request *Request) { handle(call.GetCaller(), request, call.Reply) })
 }
 
-// HandleBorrowed is HandleInline for HandleBorrowedCall.
-func (m *Method[Request, Response]) HandleBorrowed(server *Server, handle func(caller Peer, request *Request, reply func(*Response, error))) {
-	m.HandleBorrowedCall(server, func(call Call[Response], request *Request) { handle(call.GetCaller(), request, call.Reply) })
-}
-
 func (m *Method[Request, Response]) register(server *Server, isBorrowing bool, dispatch func(*serverCall, Message)) {
 	server.addHandler(&handler{
 		descriptor:  &m.descriptor,
