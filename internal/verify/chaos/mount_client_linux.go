@@ -27,6 +27,7 @@ type mountClient struct {
 	// descriptors stay open for a round, so that the kernel's sizes of their files become outdated.
 	descriptors map[descriptorKey]int
 	round       int64
+	lockCount   int
 }
 
 type descriptorKey struct {
@@ -128,10 +129,11 @@ func (c *mountClient) callFiles(now time.Time) {
 
 // callExtended writes under an fcntl lock, which the SDK's clients take too, or under a flock.
 func (c *mountClient) callExtended(now time.Time) {
-	if c.random.IntN(lockPeriod) != 0 {
+	if c.lockCount >= 2 && c.random.IntN(lockPeriod) != 0 {
 		return
 	}
-	method := chooseRandom(c.random, "fcntl", "flock")
+	method := []string{"flock", "fcntl"}[c.lockCount%2] // A slow run takes few locks, and must still use both kinds.
+	c.lockCount++
 	name := c.getRoundName(method, now, logFileLifetime)
 	c.writeUnderLock(name, method, func() (lockedFile, error) {
 		descriptor, err := c.openFile(name, 0)
