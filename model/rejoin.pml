@@ -10,14 +10,15 @@
  *            takes the highest position as the floor for any candidate that it votes for.
  *
  * With RESUMING, a server that has lost no synced data may also vote at once, without a floor. resume.pml
- * checks how it proves that.
+ * checks how it proves that. Its log must have the version of the assignment that it knows, and that must be no move.
  *
  * With TARGETS, the group moves from the servers FOUNDERS to those. Its assignment has three versions:
  * before, during and after the move. Servers learn of them late, and forget them with their disks. An
  * entry carries the version that its leader knew, and the voters, which take effect when it is appended.
  * The leader commits the version first, and then changes one voter at a time. A server that learns that
  * it is no holder deletes its log. "Every other server" of a survey then means the holders of the
- * newest version in any report.
+ * newest version in any report. With RETURNING, the group then moves back, to servers that may have
+ * deleted their logs.
  *
  * With LOST, those servers lose their disks at once, and an operator forces the rejoin. The entries that
  * no other server has no longer count as committed. The servers in FOLLOWING have a replica but no vote.
@@ -78,7 +79,11 @@
 #define BEFORE_MOVE 0
 #define DURING_MOVE 1
 #define AFTER_MOVE 2
-#define HOLDERS(v) (((v) == AFTER_MOVE -> 0 : FOUNDERS) | ((v) == BEFORE_MOVE -> 0 : TARGETS))
+#define DURING_RETURN 3
+#define AFTER_RETURN 4
+#define IS_MOVING(v) ((v) % 2 == 1)
+#define DESTINATION(v) ((v) == DURING_MOVE || (v) == AFTER_MOVE -> TARGETS : FOUNDERS)
+#define HOLDERS(v) (IS_MOVING(v) -> FOUNDERS | TARGETS : DESTINATION(v))
 
 #define IS_QUORUM(set, entry) (2 * COUNT((set) & voters[entry]) > COUNT(voters[entry]))
 #define ALL ((1 << SERVERS) - 1)
@@ -334,6 +339,13 @@ inline finish_survey() {
   reset_survey(server)
 }
 
+#ifdef WITHOUT_LOGGED_ASSIGNMENT
+#define HAS_LOGGED_ASSIGNMENT true
+#else
+#define HAS_LOGGED_ASSIGNMENT (entry_version[last[server]] == known_version[server])
+#endif
+#define MAY_RESUME (!HAS(stale, server) && IS_HOLDER(server) && !IS_MOVING(known_version[server]) && HAS_LOGGED_ASSIGNMENT)
+
 inline resume() {
   if
   :: role[server] == REJOINING -> raise_term(term[server] + (term[server] <= MAX_TERM)); leave_rejoin()
@@ -410,7 +422,7 @@ inline check_invariants() {
 #else
 #define SETTLES(entry) entry <= entry_count && (entry == 0 -> term[server] == 1 : HAS(committed, entry) && entry_term[entry] == term[server]) && \
   voters[entry] == voters[last[server]] && entry_version[entry] == entry_version[last[server]]
-#define IS_SETTLED (SETTLES(0) || SETTLES(1) || SETTLES(2) || SETTLES(3))
+#define IS_SETTLED (SETTLES(0) || SETTLES(1) || SETTLES(2) || SETTLES(3) || SETTLES(4) || SETTLES(5))
 #endif
 
 #ifdef WITHOUT_COMMITTED_VERSION
@@ -420,17 +432,18 @@ inline check_invariants() {
 #endif
 
 /* Additions precede removals. */
-#define MISSING_VOTERS (TARGETS & ~voters[last[server]])
-#define DUE_CHANGES (MISSING_VOTERS != 0 -> MISSING_VOTERS : voters[last[server]] & ~TARGETS)
+#define MISSING_VOTERS (DESTINATION(LOGGED_VERSION) & ~voters[last[server]])
+#define DUE_CHANGES (MISSING_VOTERS != 0 -> MISSING_VOTERS : voters[last[server]] & ~DESTINATION(LOGGED_VERSION))
 
+#define HAS_DESTINATION(entry) (voters[entry] == DESTINATION(version) && (version == DURING_MOVE || entry_version[entry] == version))
 #ifdef WITHOUT_COMMITTED_MOVE
-#define ENDS_MOVE(entry) (voters[entry] == TARGETS)
+#define ENDS_MOVE(entry) HAS_DESTINATION(entry)
 #else
-#define ENDS_MOVE(entry) (voters[entry] == TARGETS && HAS(committed, entry))
+#define ENDS_MOVE(entry) (HAS_DESTINATION(entry) && HAS(committed, entry))
 #endif
 
 #define PEER_STEPS(other) \
-  STEP(other < SERVERS && other != server && role[server] == LEADER && LOGGED_VERSION == DURING_MOVE && IS_SETTLED && \
+  STEP(other < SERVERS && other != server && role[server] == LEADER && IS_MOVING(LOGGED_VERSION) && IS_SETTLED && \
        HAS(DUE_CHANGES, other) && entry_count < MAX_ENTRY, create_entry(voters[last[server]] ^ BIT(other))) \
   STEP(other < SERVERS && other != server && SURVEYING && HAS_REPLICA(other) && !HAS(surveyed[server], other), receive_report(other)) \
   STEP(other < SERVERS && other != server && role[other] == CANDIDATE && role[server] != REJOINING && term[other] >= term[server] && \
@@ -445,7 +458,7 @@ inline check_invariants() {
   STEP(entry <= entry_count && entry_term[entry] >= term[server] && entry > 0 && HAS_REPLICA(server), receive_append(entry)) \
   STEP(entry <= entry_count && role[server] == LEADER && entry_term[entry] == term[server] && IS_QUORUM(acknowledged[entry], last[server]), \
        committed = committed | BIT(entry)) \
-  STEP(entry <= entry_count && version == DURING_MOVE && ENDS_MOVE(entry), version = AFTER_MOVE) \
+  STEP(entry <= entry_count && IS_MOVING(version) && ENDS_MOVE(entry), version++) \
   STEP(entry <= entry_count && role[server] == REJOINING && IS_BARRIER(entry) && CONTAINS(last[server], entry), leave_rejoin()) \
   STEP(entry <= entry_count && MAY_RESTART && COUNT(stale | BIT(server)) <= MAX_STALE && REACHES(last[server], entry), \
        roll_back(entry); restart())
@@ -461,11 +474,11 @@ proctype metadata_server(byte server) {
   STEP(SURVEYING && SURVEY_COMPLETE && NEEDS_COPY, copy_log())
 #endif
 #ifdef RESUMING
-  STEP((role[server] == REJOINING || vote_floor[server] != 0) && !HAS(stale, server), resume())
+  STEP((role[server] == REJOINING || vote_floor[server] != 0) && MAY_RESUME, resume())
 #endif
   STEP(MAY_RESTART, restart())
   FOR_EACH(PEER_STEPS)
-  FOR_EACH(ENTRY_STEPS)
+  FOR_EACH(ENTRY_STEPS) ENTRY_STEPS(5) ENTRY_STEPS(6)
   od
 }
 
@@ -486,6 +499,9 @@ init {
   }
   do
   :: d_step { check_invariants() }
+#ifdef RETURNING
+  :: d_step { version == AFTER_MOVE -> version = DURING_RETURN }
+#endif
 #ifdef LOST
   :: d_step { !is_forced -> lose_disks() }
 #endif

@@ -35,12 +35,14 @@ func findResumeTerm(holders []string, responses map[string]*wire.SurveyResponse,
 }
 
 // hasProof reports whether the first and third parts of the proof hold for this replica, or an operator has replaced them.
-// Neither suffices during a move. A replica that the group returns to has deleted its log, so it needs a vote floor, and
-// the quorums at which a later incarnation may have made its claims are unknown.
+// A current disk can still lack a replica's acknowledgements, because a move deletes logs. So the log must also have the
+// present assignment, which follows every deletion. During a move, the quorums at which a later incarnation may have made
+// its claims are unknown.
 func (r *rejoiner) hasProof() bool {
 	g, c := r.group, &r.group.node.continuity
 	proven, assignment := getAssignment(c.inheritedTopology, g.index), getAssignment(g.node.GetTopology(), g.index)
-	if r.isEmpty || !g.replica.isHeld.Load() || g.replica.isRetired || assignment.GetMoving() {
+	hasLoggedAssignment := g.configurator.lastConfiguration.assignment.GetVersion() == assignment.GetVersion()
+	if r.isEmpty || !g.replica.isHeld.Load() || g.replica.isRetired || assignment.GetMoving() || !hasLoggedAssignment {
 		return false
 	}
 	return c.isAttested.Load() || c.isConfirmed.Load() && proven != nil && proven.Version == assignment.GetVersion()

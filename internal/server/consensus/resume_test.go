@@ -32,3 +32,27 @@ func TestAttestationResumesNoMovingGroup(t *testing.T) {
 		c.requireShard(c.servers[2:], "a")
 	})
 }
+
+func TestOnlyReplicaThatHasLoggedAssignmentResumes(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 5, groupCount: 2, replicaCount: 3}, func(t *testing.T, c *testCluster) {
+		absent, kept, added := c.servers[2], c.servers[3], c.servers[4]
+		c.crash(absent)
+		c.startMove(1, c.servers[2:])
+		c.finishMoves()
+		c.commitToShard("a")
+		time.Sleep(time.Second)
+		resumeWith := func(servers ...*testServer) {
+			c.crash(c.servers...)
+			c.start(servers...)
+			for _, s := range servers {
+				_, err := s.node.Load().handleResume(t.Context(), rpc.Peer{}, &wire.ResumeRequest{})
+				require.NoError(t, err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		resumeWith(c.listOthers(kept)...)
+		require.Nil(t, findLeader(c.servers, 1))
+		resumeWith(c.listOthers(absent)...)
+		c.requireShard([]*testServer{kept, added}, "a")
+	})
+}
