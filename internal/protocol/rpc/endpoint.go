@@ -33,7 +33,7 @@ func (e *Endpoint) getConn(create bool) *clientConn {
 	return conn
 }
 
-// GetStatus is Pool.GetServerStatus.
+// GetStatus is Pool.GetServerStatus for the direct connection.
 func (e *Endpoint) GetStatus() ServerStatus {
 	if conn := e.getConn(false); conn != nil {
 		return conn.getStatus()

@@ -21,13 +21,6 @@ var (
 	deliverMetaMethod = NewMethod[envelope, rawMessage](0xfffc, "DeliverMeta", RoleMeta, RoleMeta)
 )
 
-// AllowMetaForwarding lets a proxy make the call in the name of another metadata server. The handler must accept late
-// and repeated requests. It is part of the declaration.
-func (m *Method[Request, Response]) AllowMetaForwarding() *Method[Request, Response] {
-	m.allowsMetaForwarding = true
-	return m
-}
-
 // StartForwarded is like Start, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
 func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
@@ -76,11 +69,12 @@ func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool
 // EnableMetaDelivery makes a metadata server a target for the requests of other metadata servers. checkProxy must refuse
 // a removed server, which could otherwise call under the name of a current one.
 func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
+	routeProbeMethod.register(s, false, func(call *serverCall, request Message) { call.reply(request, nil) })
 	deliverMetaMethod.register(s, false, func(call *serverCall, request Message) {
 		inner := request.(*envelope)
 		if err := checkProxy(call.caller); err != nil {
 			call.reply(nil, err)
-		} else if handler := (*s.handlers.Load())[inner.methodID]; handler == nil || !handler.allowsMetaForwarding {
+		} else if inner.methodID > routeProbeMethod.id {
 			call.reply(nil, errcode.New(errcode.Unavailable, "method %d accepts no forwarded request of a metadata server", inner.methodID))
 		} else {
 			call.deliverRequest(inner, RoleMeta)
@@ -114,6 +108,11 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 		method := deliverMethod
 		if caller.Role == RoleMeta {
 			method = deliverMetaMethod
+		}
+		if call.header.callID == oneWayCallID {
+			share.Add(-1)
+			call.reply(&rawMessage{}, method.Send(pool, address, inner))
+			return
 		}
 		method.Start(pool, address, inner, timeout, func(response *rawMessage, err error) {
 			share.Add(-1)

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,11 +73,10 @@ func TestFailureToForwardIsTransient(t *testing.T) {
 
 func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		forwardable := rpc.NewMethod[message, message](1000, "Forwardable", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
-		direct := rpc.NewMethod[message, message](1001, "Direct", rpc.RoleMeta, rpc.RoleMeta)
-		forClients := rpc.NewMethod[message, message](1002, "ForClients", rpc.RoleMeta, rpc.RoleClient).AllowMetaForwarding()
+		forwardable := rpc.NewMethod[message, message](1000, "Forwardable", rpc.RoleMeta, rpc.RoleMeta)
+		forClients := rpc.NewMethod[message, message](1002, "ForClients", rpc.RoleMeta, rpc.RoleClient)
 		callers := make(chan rpc.Peer, 8)
-		for _, method := range []*rpc.Method[message, message]{forwardable, direct, forClients} {
+		for _, method := range []*rpc.Method[message, message]{forwardable, forClients} {
 			method.Handle(f.server, func(_ context.Context, caller rpc.Peer, request *message) (*message, error) {
 				callers <- caller
 				return request, nil
@@ -97,7 +97,13 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 		require.NoError(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)))
 		require.Equal(t, peer, <-callers)
 
-		require.ErrorContains(t, callForwarded(pool, direct, proxyAddress, f.address, newMessage(1)), "accepts no forwarded request")
+		pool.SetRoutes(map[string]rpc.Route{f.address: {Proxy: proxyAddress}})
+		forwardedCount := f.server.GetForwardedCount()
+		_, err := forwardable.Call(t.Context(), pool, f.address, newMessage(1))
+		require.NoError(t, errors.Join(err, forwardable.Send(pool, f.address, newMessage(1))))
+		require.Equal(t, []rpc.Peer{peer, peer}, []rpc.Peer{<-callers, <-callers})
+		require.Equal(t, forwardedCount, f.server.GetForwardedCount(), "it counts only clients")
+
 		require.ErrorIs(t, callForwarded(pool, forClients, proxyAddress, f.address, newMessage(1)), errcode.PermissionDenied)
 		nested := rpc.NewMethod[message, message](0xfffc, "Nested", rpc.RoleMeta)
 		require.ErrorContains(t, callForwarded(pool, nested, proxyAddress, f.address, newMessage(10)), "accepts no forwarded request")
@@ -112,6 +118,8 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 
 		isProxyRemoved.Store(true)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "the proxy is removed")
+		_, err = forwardable.Call(t.Context(), pool, f.address, newMessage(1))
+		require.ErrorContains(t, err, "the proxy is removed")
 		isProxyRemoved.Store(false)
 		pool.SetClusterID(1)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "has no cluster ID")

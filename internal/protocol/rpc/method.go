@@ -21,10 +21,9 @@ type descriptor struct {
 	serverRole  Role
 	callerRoles []Role
 
-	allowsOtherClusters  bool
-	requiresClusterID    bool
-	allowsMetaForwarding bool
-	isMutation           bool
+	allowsOtherClusters bool
+	requiresClusterID   bool
+	isMutation          bool
 	// mutationID is set only by a caller, with WithMutationID.
 	mutationID []byte
 }
@@ -72,8 +71,8 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 	response := new(Response)
 	done := make(channelObserver, 1)
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, observer: done}
-	conn := m.getConn(pool, address)
-	callID, err := pool.startCall(conn, &call, m.addMutationID(any(request).(Message)), timeout)
+	conn, message := pool.applyRoute(m.getConn(pool, address), &call, m.addMutationID(any(request).(Message)))
+	callID, err := pool.startCall(conn, &call, message, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +145,8 @@ func (d *descriptor) getConn(pool *Pool, address string) *clientConn {
 
 func (m *Method[Request, Response]) start(pool *Pool, conn *clientConn, request *Request, response *Response, payload *Buffer, timeout Timeout, observer CallObserver) {
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), payload: payload, timeout: timeout, observer: observer}
-	if _, err := pool.startCall(conn, &call, m.addMutationID(any(request).(Message)), timeout.Duration); err != nil {
+	conn, message := pool.applyRoute(conn, &call, m.addMutationID(any(request).(Message)))
+	if _, err := pool.startCall(conn, &call, message, timeout.Duration); err != nil {
 		pool.reportFailure(observer, notSentError{err})
 	}
 }
@@ -169,7 +169,9 @@ func (*callbackObserver[Response]) HandleStatusChange() {}
 // Send sends a one-way request without blocking, in order with those of Start. The server discards the
 // handler's reply, so a nil error means only that the request was queued.
 func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Request) error {
-	_, err := pool.startCall(m.getConn(pool, address), &pendingCall{method: &m.descriptor}, any(request).(Message), 0)
+	call := pendingCall{method: &m.descriptor}
+	conn, message := pool.applyRoute(m.getConn(pool, address), &call, any(request).(Message))
+	_, err := pool.startCall(conn, &call, message, 0)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -27,6 +28,7 @@ type Pool struct {
 	isBatching  [RoleClient + 1]atomic.Bool
 	link        peer.Link
 	ticker      connTicker
+	routes      atomic.Pointer[map[string]Route]
 	waiters     waiterStack
 	windows     [Download + 1]window
 
@@ -94,11 +96,13 @@ type ServerStatus = peer.Status
 
 // GetServerStatus does not block. If the connection has failed, it begins a new one, so a caller that
 // avoids unresponsive servers still learns of their recovery.
-func (p *Pool) GetServerStatus(address string, role Role) ServerStatus {
-	if conn := p.getConn(endpoint{address, role}, false); conn != nil {
-		return conn.getStatus()
+func (p *Pool) GetServerStatus(address string, role Role) (status ServerStatus) {
+	route := p.getRoute(address, role)
+	if conn := p.getConn(endpoint{cmp.Or(route.Proxy, address), role}, false); conn != nil {
+		status = conn.getStatus()
 	}
-	return ServerStatus{}
+	status.RoundTrip, status.Unresponsive = max(status.RoundTrip, route.RoundTrip), status.Unresponsive || route.IsSilent
+	return status
 }
 
 // GetLink returns what the pool's connections have observed together.
@@ -111,7 +115,7 @@ func (p *Pool) GetShortestRoundTrip() time.Duration { return p.link.GetShortestR
 // does. Called every timing.ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
 // upload. Concurrent callers share pings.
 func (p *Pool) ProbeServer(address string, role Role) {
-	if conn := p.getConn(endpoint{address, role}, false); conn != nil && conn.monitor.TryProbe(time.Now()) {
+	if conn := p.getConn(endpoint{cmp.Or(p.getRoute(address, role).Proxy, address), role}, false); conn != nil && conn.monitor.TryProbe(time.Now()) {
 		conn.sendPing()
 	}
 }

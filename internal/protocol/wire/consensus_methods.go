@@ -6,14 +6,14 @@ import "github.com/blindfs/blindfs/internal/protocol/rpc"
 var (
 	StepRaft        = rpc.NewMethod[RaftBatch, Empty](90, "StepRaft", rpc.RoleMeta, rpc.RoleMeta)
 	InstallSnapshot = rpc.NewMethod[SnapshotChunk, SnapshotChunkResponse](91, "InstallSnapshot", rpc.RoleMeta, rpc.RoleMeta)
-	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	Survey          = rpc.NewMethod[SurveyRequest, SurveyResponse](92, "Survey", rpc.RoleMeta, rpc.RoleMeta)
 	AddLearner      = rpc.NewMethod[AddLearnerRequest, AddLearnerResponse](93, "AddLearner", rpc.RoleMeta, rpc.RoleMeta)
 	GetMetaIdentity = rpc.NewMethod[Empty, MetaIdentityReport](89, "GetMetaIdentity", rpc.RoleMeta, rpc.RoleMeta).AllowOtherClusters()
 )
 
 // Methods for operators. ReplaceMember goes to the leader of group 0; the others concern the server that is called.
 var (
-	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient).AllowMetaForwarding()
+	GetConsensusStatus = rpc.NewMethod[Empty, ConsensusStatus](100, "GetConsensusStatus", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleClient)
 	ReplaceMember      = rpc.NewMethod[MetaMember, Empty](101, "ReplaceMember", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	ForceRejoin        = rpc.NewMethod[ForceRejoinRequest, ForceRejoinResponse](102, "ForceRejoin", rpc.RoleMeta, rpc.RoleClient)
 )

@@ -15,9 +15,9 @@ var (
 
 // The trash methods between metadata servers. A namespace shard, a file's shard and the cluster group serve one each.
 var (
-	EvictTrash       = rpc.NewMethod[EvictTrashRequest, EvictTrashResponse](75, "EvictTrash", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
-	UntrashContents  = rpc.NewMethod[TrashMark, Empty](76, "UntrashContents", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
-	RecordTrashAudit = rpc.NewMethod[AuditEntry, Empty](77, "RecordTrashAudit", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	EvictTrash       = rpc.NewMethod[EvictTrashRequest, EvictTrashResponse](75, "EvictTrash", rpc.RoleMeta, rpc.RoleMeta)
+	UntrashContents  = rpc.NewMethod[TrashMark, Empty](76, "UntrashContents", rpc.RoleMeta, rpc.RoleMeta)
+	RecordTrashAudit = rpc.NewMethod[AuditEntry, Empty](77, "RecordTrashAudit", rpc.RoleMeta, rpc.RoleMeta)
 )
 
 // MaxPurgedRecords is the number of records that one PurgeTrashRequest erases.

@@ -38,8 +38,9 @@
 // One function decides when a leader hands its group over (handover.go): for a stalled disk, a stale replica of
 // group 0, a starved process, a partition from the clients, a move, or a server of a better rank. A quorum whose
 // leader answers late replaces it (slow_leader.go). A candidate waits up to 5 s for the votes of servers that have
-// reported slow writes (slow_vote.go). The timeouts of rejoins and of queries between shards grow with the round
-// trip to the farthest metadata server.
+// reported slow writes (slow_vote.go). A group's timeouts grow with the round trip to its nearest quorum, and those
+// of rejoins and of queries between shards with that to the farthest metadata server (round_trip.go). Package
+// meta/routing tunnels the calls around a broken or slow link, so this one need not know of links.
 //
 // # Recoveries
 //

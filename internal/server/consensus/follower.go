@@ -76,6 +76,6 @@ func (r *replicator) addFollowers() {
 // isResponding reports whether a peer has used the Raft ID id within the last two election timeouts.
 func (r *replicator) isResponding(id uint64) bool {
 	return slices.ContainsFunc(r.followers, func(f *follower) bool {
-		return f.contact.raftID == id && r.group.tickCount-f.contact.tickCount <= 2*electionTicks
+		return f.contact.raftID == id && r.group.tickCount-f.contact.tickCount <= r.group.scaleTicks(2*electionTicks)
 	})
 }

@@ -39,6 +39,8 @@ type Group struct {
 	appliedIndex uint64
 	softState    raft.SoftState
 	tickCount    uint64
+	// timeScale is the last result of getTimeScale.
+	timeScale uint64
 	// requestCount counts commands and reads, as a measure of load.
 	requestCount uint64
 
@@ -224,7 +226,7 @@ func (g *Group) drainRaft() {
 func (g *Group) tick() {
 	g.tickCount++
 	if !g.elector.isAwaitingSync() && !g.elector.isAwaitingSlowVote() {
-		g.raft.Tick()
+		g.tickRaft()
 	}
 	g.drainRaft()
 	g.proposer.isTransferring = false

@@ -31,9 +31,7 @@ type leadershipTransfer struct {
 	// countedRequests is the part of Group.requestCount that serverHealth has.
 	countedRequests  uint64
 	refusesTakeovers atomic.Bool
-	// unreachableLearner is the server for whose vote this one has handed the group over, or nil. It prevents takeovers.
-	unreachableLearner atomic.Pointer[peer]
-	candidates         []candidateHealth
+	candidates       []candidateHealth
 }
 
 // SetRefusesTakeovers sets whether this leader keeps the group from servers of a better rank. No other handover is affected.
@@ -58,8 +56,7 @@ func (t *leadershipTransfer) tick() {
 	}
 	t.staleTickCount = countIf(t.staleTickCount, g.isLeader() && g.node.isFirstGroupStale.Load())
 	// A server that is still catching up competes with a leader for its disk.
-	t.healthyTickCount = countIf(t.healthyTickCount, !g.isLeader() && !isLagging && !server.hasLaggingGroup &&
-		t.unreachableLearner.Load() == nil && (g.index != 0 || !g.node.hasUnreachableGroup.Load()))
+	t.healthyTickCount = countIf(t.healthyTickCount, !g.isLeader() && !isLagging && !server.hasLaggingGroup)
 	if t.leaderlessTickCount = countIf(t.leaderlessTickCount, g.softState.Lead == raft.None); t.leaderlessTickCount >= firstGroupDelayTicks {
 		t.outageMemoryEndTick = g.tickCount + 2*firstGroupDelayTicks
 	}

@@ -17,7 +17,7 @@ type healthMonitor struct {
 	// lastConfirmationTick is when a read index last arrived.
 	lastConfirmationTick uint64
 	// unconfirmedTickCount counts the ticks since then at which a read waited for its index.
-	unconfirmedTickCount int
+	unconfirmedTickCount uint64
 	// wasConfirmationLate keeps a replica behind a congested link out of contact between its late answers.
 	wasConfirmationLate bool
 	// hadLeaderContact is the result of hasLeaderContact at the last tick. It is read without the lock.
@@ -36,15 +36,15 @@ func (h *healthMonitor) hasLeaderContact() bool {
 		return current.isLeader
 	}
 	leader := g.replicator.findFollower(current.leader.id)
-	return leader != nil && g.tickCount-leader.contact.tickCount <= electionTicks && !h.isConfirmationLate()
+	return leader != nil && g.tickCount-leader.contact.tickCount <= g.scaleTicks(electionTicks) && !h.isConfirmationLate()
 }
 
 func (h *healthMonitor) isConfirmationLate() bool {
-	return h.unconfirmedTickCount > unconfirmedReadTicks || h.wasConfirmationLate
+	return h.unconfirmedTickCount > h.group.scaleTicks(unconfirmedReadTicks) || h.wasConfirmationLate
 }
 
 func (h *healthMonitor) recordConfirmation() {
-	h.wasConfirmationLate = h.unconfirmedTickCount > unconfirmedReadTicks
+	h.wasConfirmationLate = h.unconfirmedTickCount > h.group.scaleTicks(unconfirmedReadTicks)
 	h.lastConfirmationTick, h.unconfirmedTickCount = h.group.tickCount, 0
 }
 

@@ -50,9 +50,6 @@ type Node struct {
 	minFeatureLevel atomic.Uint32
 	// isFirstGroupStale is set while the replica of group 0 lags, or has no contact with a leader.
 	isFirstGroupStale atomic.Bool
-	// hasUnreachableGroup is set if, at the last check, this server reached no majority of some group's holders,
-	// and during slowLinkCooldown.
-	hasUnreachableGroup atomic.Bool
 	// directoryLock is a semaphore that serializes the writes of the membership and identity files.
 	directoryLock chan struct{}
 	// segmentWritten wakes the checkpoint goroutine.
@@ -125,8 +122,6 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runCheckpoints)
 	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runIdentity)
-	n.goroutines.Go(n.runReachabilityChecks)
-	n.goroutines.Go(n.runLearnerChecks)
 	n.goroutines.Go(n.runSpaceMonitor)
 	n.goroutines.Go(n.runPrerequisiteCopies)
 	return n, nil

@@ -177,8 +177,8 @@ func (q *readQueue) releaseReads() {
 
 func (q *readQueue) tick() {
 	hasReads := q.nextBatch != nil || q.requestedBatch != nil || len(q.confirmedBatches) > 0
-	if hasReads && q.group.tickCount > readTimeoutTicks {
-		q.rejectReads(q.group.tickCount-readTimeoutTicks, q.newTimeoutError())
+	if timeoutTicks := q.group.scaleTicks(readTimeoutTicks); hasReads && q.group.tickCount > timeoutTicks {
+		q.rejectReads(q.group.tickCount-timeoutTicks, q.newTimeoutError())
 	}
 }
 

@@ -45,8 +45,8 @@ const (
 	maxSurveyInterval = 2 * timing.Tick
 	// surveyRoundTripCount covers the report, the request for a barrier and its commit, and a spare one.
 	surveyRoundTripCount = 4
-	// barrierTimeout outlasts a survey, because the commit of a barrier can wait for two syncs of a slow disk.
-	barrierTimeout = 2 * maxVoteWriteTicks * tickInterval
+	// barrierTimeout outlasts a survey, because the commit of a barrier can wait for several syncs of a slow disk.
+	barrierTimeout = timing.MaxRequestLifetime
 	// idleSurveyInterval is the period at which a server that knows no leader of group 0 asks for the topology.
 	idleSurveyInterval = surveyTimeout
 	// rejoinWarningInterval spaces the log messages of a server that cannot rejoin.

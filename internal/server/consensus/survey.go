@@ -86,7 +86,7 @@ func (n *Node) surveyPeers(view *membershipView, groups []*Group) survey {
 
 func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*wire.SurveyResponse, error) {
 	request := &wire.SurveyRequest{Sender: n.sender, Topology: view.stored, Lineage: n.continuity.lineage}
-	response, err := n.callSurvey(ctx, p, request)
+	response, err := wire.Survey.Call(ctx, n.config.Pool, p.getAddress(), request)
 	if err != nil {
 		return nil, err
 	}

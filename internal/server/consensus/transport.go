@@ -19,8 +19,6 @@ type peer struct {
 	address           atomic.Pointer[string]
 	// surveyingIncarnation is the incarnation that sent the last survey request.
 	surveyingIncarnation atomic.Uint64
-	// surveyProxy has forwarded the last survey request to this peer, or is nil.
-	surveyProxy atomic.Pointer[peer]
 	// pendingChunkCount is the number of unanswered requests of all chunk streams.
 	pendingChunkCount atomic.Int32
 

@@ -16,7 +16,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -76,8 +75,7 @@ func (f *linkFixture) breakLinksOfMeta1(direction string, peers ...string) {
 	}
 }
 
-// With five servers, meta1 holds no replica of shard 2, so no lagging replica keeps it from taking the cluster group back.
-func TestClusterGroupMovesToServerThatReachesEveryShard(t *testing.T) {
+func TestShardsWorkIfClusterGroupLeaderLacksLinks(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for serverCount, peers := range map[int][]string{4: {"meta3", "meta4"}, 5: {"meta3", "meta4", "meta5"}} {
 		for _, direction := range []string{"both", "outgoing", "incoming"} {
@@ -112,8 +110,8 @@ func (f *linkFixture) setLinkFaults(servers, peers []string, faults simnet.Fault
 	}
 }
 
-// A link of a low rate is congested only while meta1 leads.
-func TestClusterGroupMovesAwayFromSlowLinks(t *testing.T) {
+// A link of a low rate is congested only while it is used.
+func TestShardsWorkIfClusterGroupLeaderHasSlowLinks(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for name, faults := range map[string]simnet.Faults{"delay": {MinDelay: 2 * time.Second, MaxDelay: 2 * time.Second}, "rate": {BytesPerSecond: 1000}} {
 		t.Run(name, func(t *testing.T) {
@@ -158,13 +156,13 @@ func TestShardWithoutQuorumMovesNoClusterGroup(t *testing.T) {
 	})
 }
 
-// Shard 2 would work under meta5 if meta2 led the cluster group, but meta2 reaches no majority of that shard either.
+// Of the servers of shard 2, only meta5 can follow the cluster group, through meta2.
 func TestShardWorksIfNoVoterOfClusterGroupReachesItsMajority(t *testing.T) {
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		f.cluster.Net.Partition([]string{"meta1", "meta2"}, []string{"meta3", "meta4"})
 		f.cluster.Net.Partition([]string{"meta1"}, []string{"meta5"})
 		time.Sleep(30 * time.Second)
-		knownbug.ExpectFailure(t, "order1", func(t require.TestingT) { f.changeFiles(t, 0) })
+		f.changeFiles(t, 0)
 	})
 }
 
@@ -217,16 +215,21 @@ func TestServerRegainsVoteBehindBrokenLinkToLeader(t *testing.T) {
 	})
 }
 
-func TestPreferredLeaderReturnsWithLinkToRestartedServer(t *testing.T) {
+func TestRestartBehindBrokenLinkMovesNoLeader(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runWithBrokenLink(t, func(t *testing.T, f *linkFixture) {
+		expectedTerm := f.getClusterGroupStatus().Term
 		f.cluster.Meta[1].Crash()
 		f.cluster.Meta[1].Start()
 		time.Sleep(20 * time.Second)
-		require.Contains(t, []string{"meta2", "meta3"}, f.getClusterGroupStatus().Leader)
+		require.True(t, f.getClusterGroupStatus().Voter)
+		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
 		f.cluster.Net.Heal()
 		time.Sleep(30 * time.Second)
+		f.cluster.Net.Isolate("meta3") // With three servers it was the proxy.
+		time.Sleep(5 * time.Second)
 		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+		require.Equal(t, expectedTerm, f.getClusterGroupStatus().Term)
 	})
 }
 
@@ -252,7 +255,7 @@ func TestServerOnEmptyDiskGainsVoteBehindBrokenLink(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.True(checker, f.getClusterGroupStatus().Voter)
 		}
-		knownbug.ExpectFailure(t, "term5", requireVote)
+		requireVote(t)
 		f.cluster.Net.Heal()
 		requireVote(t)
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -63,7 +62,7 @@ func TestServerRegainsVoteBesideSlowDisk(t *testing.T) {
 	}
 }
 
-func TestServerRegainsVoteIfBarrierOutlastsItsTimeout(t *testing.T) {
+func TestServerRegainsVoteBesideVerySlowDisk(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
 		f.cluster.Meta[1].Crash()
@@ -71,7 +70,6 @@ func TestServerRegainsVoteIfBarrierOutlastsItsTimeout(t *testing.T) {
 		f.cluster.Meta[2].SetSyncDelay(11 * time.Second)
 		f.cluster.Meta[1].Start()
 		time.Sleep(2 * time.Minute)
-		isVoter := f.getClusterGroupStatus().Voter
-		knownbug.ExpectIntermittentFailure(t, "barrier1", func(t require.TestingT) { require.True(t, isVoter) })
+		require.True(t, f.getClusterGroupStatus().Voter)
 	})
 }

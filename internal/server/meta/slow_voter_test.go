@@ -63,6 +63,6 @@ func TestElectionWaitsForVoterWithSlowDisk(t *testing.T) {
 // A candidate waits at most 5 s for a vote, and a failover can take several elections.
 func TestElectionWaitsForVoterWithVerySlowDisk(t *testing.T) {
 	runWithSlowVoter(t, 5, 4*time.Second, func(t *testing.T, changeFiles func(require.TestingT)) {
-		knownbug.ExpectIntermittentFailure(t, "order3", changeFiles)
+		knownbug.ExpectFailure(t, "order3", changeFiles)
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -18,5 +17,5 @@ func TestCallsDoNotStallBesideTwoFaultyLinks(t *testing.T) {
 	const name = "TestSeedsWithLastingFaults/20100"
 	output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", name+"$", "-first-seed", "20100", "-seeds", "1").CombinedOutput()
 	require.Contains(t, string(output), name)
-	knownbug.ExpectIntermittentFailure(t, "seed20100", func(t require.TestingT) { require.NoError(t, err, "%s", output) })
+	require.NoError(t, err, "%s", output)
 }

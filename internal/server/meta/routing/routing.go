@@ -1,4 +1,5 @@
-// Package routing sends a metadata server's own requests to the other Raft groups, wherever they are.
+// Package routing sends a metadata server's own requests to the other Raft groups, wherever they are, and tunnels its
+// calls to a peer through a third server while their link is broken or slow.
 package routing
 
 import (

@@ -12,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -30,10 +29,8 @@ func TestServerRegainsVoteBehindBrokenLinkBesideSlowLink(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		f.cluster.Meta[1].Start()
 		time.Sleep(30 * time.Second)
-		knownbug.ExpectIntermittentFailure(t, "survey1", func(t require.TestingT) {
-			f.truncateFiles(t)
-			require.True(t, f.getClusterGroupStatus().Voter)
-		})
+		f.truncateFiles(t)
+		require.True(t, f.getClusterGroupStatus().Voter)
 	})
 }
 
@@ -42,7 +39,7 @@ func TestQuorumWithLongRoundTripKeepsLeader(t *testing.T) {
 		f.setRoundTripTime("meta1", "meta3", 800*time.Millisecond)
 		f.cluster.Meta[1].Crash()
 		time.Sleep(20 * time.Second)
-		knownbug.ExpectIntermittentFailure(t, "survey4", f.truncateFiles)
+		f.truncateFiles(t)
 	})
 }
 
@@ -51,8 +48,8 @@ func (f *linkFixture) slowLinksToShard2() {
 	f.setLinkFaults([]string{"meta1", "meta3"}, []string{"meta4", "meta5"}, simnet.Faults{MinDelay: 2 * time.Second, MaxDelay: 2 * time.Second})
 }
 
-// Each restart of meta2 elects meta1 or meta3, and each of them transfers the group only once in 5 minutes.
-func TestClusterGroupMovesAwayFromSlowLinksAgain(t *testing.T) {
+// Each restart of meta2 ends the tunnels through it.
+func TestShardWorksBehindSlowLinksAfterProxyRestarts(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		f.slowLinksToShard2()
@@ -63,11 +60,11 @@ func TestClusterGroupMovesAwayFromSlowLinksAgain(t *testing.T) {
 			f.cluster.Meta[1].Start()
 		}
 		time.Sleep(20 * time.Second)
-		knownbug.ExpectIntermittentFailure(t, "vote1", f.truncateFiles)
+		f.truncateFiles(t)
 	})
 }
 
-func TestBusyClusterGroupMovesToSlowSuccessor(t *testing.T) {
+func TestShardWorksBehindSlowLinksOfBusyClusterGroup(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 		operator := newOperator(t, f.cluster)
@@ -83,7 +80,7 @@ func TestBusyClusterGroupMovesToSlowSuccessor(t *testing.T) {
 		f.setRoundTripTime("meta1", "meta2", 700*time.Millisecond)
 		f.slowLinksToShard2()
 		time.Sleep(20 * time.Second)
-		knownbug.ExpectIntermittentFailure(t, "vote1", f.truncateFiles)
+		f.truncateFiles(t)
 	})
 }
 
