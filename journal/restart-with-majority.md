@@ -29,8 +29,8 @@ store into a mapped page for each log record.
 A resumed server takes no vote floor. With one, a running server that has the longest log but no proof would block every election. A group that is moving does not resume,
 because the quorums of its intermediate configurations are unknown. The first version let an attestation cover moves, and lost commits although no disk was restored: a server to
 which the shard moved back had deleted its log, took no floor, and elected a lagging server by that one's obsolete configuration. The model had only one move, so it could not show that.
-Excluding moves is not enough, because a move can end before the returning server has synced its copy. So a replica counts only if its own log has the present assignment. `RETURNING` in
-the model moves a group away and back, and loses a commit without that rule. A forced rejoin revokes the storage servers' values, or the servers that it left out could resume on their own.
+`RETURNING` in the model now moves a group away and back, and loses a commit without the rule, both with two empty replicas and with an empty and a lagging one. A move can
+also end before the returning server has synced its copy, so a replica counts only if its own log has the present assignment. Two moves in the model show no loss without that second condition. A forced rejoin revokes the storage servers' values, or the servers that it left out could resume on their own.
 
 ## Model checking
 

@@ -92,10 +92,13 @@ check_model election_possible WITHOUT_VOTER_FLOOR "${move_with_two_restarts[@]}"
 
 # Servers 1 and 2 leave the group, delete their logs, and are added again.
 round_trip=(RESUMING RETURNING TARGETS=1 MAX_TERM=2 MAX_ENTRY=6 RESTARTABLE=0 SURVEYORS=0 CANDIDATES=2)
+lagging_return=(RESUMING RETURNING "${move[@]}" MAX_TERM=2 MAX_ENTRY=5 RESTARTABLE=0 SURVEYORS=0 CANDIDATES=2)
 
 check_model none "${round_trip[@]}"
+check_model none "${lagging_return[@]}"
 check_model none RESUMING "${move_with_stale_leader[@]}"
-check_model leader_completeness WITHOUT_LOGGED_ASSIGNMENT "${round_trip[@]}"
+check_model leader_completeness WITHOUT_MOVE_CHECK "${round_trip[@]}"
+check_model leader_completeness WITHOUT_MOVE_CHECK "${lagging_return[@]}"
 
 # Servers 0 and 1 lose their disks, and server 3 follows the group without a vote.
 recovery=(SERVERS=4 FOUNDERS=7 FOLLOWING=8 LOST=3 RESTARTABLE=0)

@@ -339,12 +339,12 @@ inline finish_survey() {
   reset_survey(server)
 }
 
-#ifdef WITHOUT_LOGGED_ASSIGNMENT
-#define HAS_LOGGED_ASSIGNMENT true
+#ifdef WITHOUT_MOVE_CHECK
+#define HAS_SETTLED_LOG true
 #else
-#define HAS_LOGGED_ASSIGNMENT (entry_version[last[server]] == known_version[server])
+#define HAS_SETTLED_LOG (!IS_MOVING(known_version[server]) && entry_version[last[server]] == known_version[server])
 #endif
-#define MAY_RESUME (!HAS(stale, server) && IS_HOLDER(server) && !IS_MOVING(known_version[server]) && HAS_LOGGED_ASSIGNMENT)
+#define MAY_RESUME (!HAS(stale, server) && IS_HOLDER(server) && HAS_SETTLED_LOG)
 
 inline resume() {
   if
@@ -463,11 +463,18 @@ inline check_invariants() {
   STEP(entry <= entry_count && MAY_RESTART && COUNT(stale | BIT(server)) <= MAX_STALE && REACHES(last[server], entry), \
        roll_back(entry); restart())
 
+/* Two moves leave no room for other entries than theirs and a term's first. */
+#ifdef RETURNING
+#define NEEDS_ENTRY (entry_version[last[server]] != known_version[server] || last[server] != 0 && entry_term[last[server]] != term[server])
+#else
+#define NEEDS_ENTRY true
+#endif
+
 proctype metadata_server(byte server) {
   do
   STEP(HAS(CANDIDATES, server) && IS_VOTER(server) && role[server] != REJOINING && vote_floor[server] == 0 && term[server] < MAX_TERM && term[server] + 1 != RECOVERY_TERM, campaign())
   STEP(role[server] == CANDIDATE && IS_QUORUM(votes[server], last[server]), become_leader())
-  STEP(role[server] == LEADER && entry_count < MAX_ENTRY, create_entry(voters[last[server]]))
+  STEP(role[server] == LEADER && entry_count < MAX_ENTRY && NEEDS_ENTRY, create_entry(voters[last[server]]))
   STEP(known_version[server] < version && ACTS_ON_VERSION, learn_version(version))
   STEP(SURVEYING && SURVEY_COMPLETE && MAY_FINISH_SURVEY, finish_survey())
 #ifdef LOST

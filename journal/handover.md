@@ -1,0 +1,35 @@
+# One decision for handovers
+
+## Problem
+
+Six rules in five files moved leaders, each with its own choice of a successor: for a stalled disk, for a stale replica of group 0, for a move, for rank, and two for links.
+None noticed a leader that answers late but within the election timeout. One that ran for 15 ms of each 100 kept its shards, and the backlog of calls grew without bound.
+
+## Options
+
+| Option | Result |
+|-|-|
+| Compare the latency of requests | Not built. A leader of a busy shard is slower than its followers when nothing is wrong. |
+| Compare round trips | Not built. The estimate keeps the fastest samples, and a process that runs at times has fast ones. |
+| **The lateness of the server's own ticks, against the successor's** | Chosen. It needs no traffic, covers a saturated executor too, and an overload of all servers changes nothing. |
+
+`selectSuccessor` is a table of reasons over values that heartbeat responses carry. Takeovers for rank are now the leader's decision too, so `MsgTransferLeader` is ignored. During a rolling
+upgrade, leadership therefore returns only between servers of the same release. The two rules for links went with the [tunnels](tunnels.md).
+
+A CPU quota and a partition from the clients show only on a leader, so the server would take its groups back after 3 s. It declines them for 30 s instead, doubling up to 16 minutes.
+
+## What failed
+
+- Spacing all attempts by 1 s broke the handover from a hung disk to one with syncs of 1.1 s: new entries came between the attempts, and the successor never had the last one.
+- With a threshold of 15 ms the handover took 1.4 s. The likely cause is that every second tick fell into the time in which the process ran, which halves the mean. It is 12 ms.
+
+## Measured
+
+Three metadata servers as processes, `mixed` with 128 clients at 4,000 mutations/s, on a machine with a load of 40 to 110. The figures are the longest call of single runs.
+
+| Fault of the leader of two shards | Third release | After |
+|-|-|-|
+| Runs for 15 ms of each 100, for 15 s | 10.7 s | AFTER_DUTY |
+| Killed | 0.74 s | AFTER_KILL |
+| Paused for 10 s | 1.05 s | AFTER_HANG |
+| Cut off from 8 clients, in the simulation | Not run | 0.62 s, and it hands over within 4 s |

@@ -1,0 +1,37 @@
+# Tunnels between metadata servers
+
+## Problem
+
+Every server must follow the cluster group's leader, and a learner must reach its own. With a broken or slow link, leaders were moved until that held, by two background checks and a
+forwarded survey. Seven known issues remained, and each fix was another rule.
+
+## Options
+
+| Option | Result |
+|-|-|
+| Elect only servers that are connected to a quorum | Not built. In order1, term5 and vote1 each group has such a leader. |
+| A byte stream through a third server, with TLS from end to end | Not built. The executors read sockets, so it needs a second kind of connection. Metadata servers trust each other equally, so the TLS adds nothing. |
+| **Forward every call in the pool, in the envelope that clients already use** | Chosen. Callers do not change, and the simulation runs the real code. The models already allow late and repeated messages. |
+
+Routes come from probes over the whole path, four times a second, and through proxies only while the direct one takes over 200 ms. A table of the peers' own measurements would be up to one
+interval old, and would route to a dead server through a third. A tunnel has one proxy. A target of the third release refuses the probe, so it gets no tunnel during a rolling upgrade.
+
+Raft's clock is slowed so that an election timeout covers three round trips to the nearest quorum. The pool's estimate grows by a quarter per ping, so the probes supply the round trip.
+
+## Known issues
+
+Each test passed in 10 of 10 runs. Kind 1 is fixed.
+
+| ID | Kind | Remedy | Test |
+|-|-|-|-|
+| order1 | 1 | Tunnel | `TestShardWorksIfNoVoterOfClusterGroupReachesItsMajority` |
+| term5 | 1 | Tunnel | `TestServerOnEmptyDiskGainsVoteBehindBrokenLink` |
+| survey1 | 1 | Tunnel and time scale | `TestServerRegainsVoteBehindBrokenLinkBesideSlowLink` |
+| vote1 | 1 | Tunnel | `TestShardWorksBehindSlowLinksAfterProxyRestarts`, `TestShardWorksBehindSlowLinksOfBusyClusterGroup` |
+| seed20100 | 1 | Tunnel and time scale | `TestCallsDoNotStallBesideTwoFaultyLinks` |
+| survey4 | 1 | Time scale | `TestQuorumWithLongRoundTripKeepsLeader` |
+| barrier1 | 1 | A barrier may take 2 minutes | `TestServerRegainsVoteBesideVerySlowDisk` |
+| order3 | Open | A failover takes several syncs in a row, which no timeout shortens | `TestElectionWaitsForVoterWithVerySlowDisk` fails in 10 of 10 runs |
+
+Two tests asserted that a leader moves, which it no longer has to. `TestRestartBehindBrokenLinkMovesNoLeader` asserts that the term stays, and `TestAbortedTransferIsRepeated` loses the
+messages of a transfer for rank.
