@@ -16,6 +16,9 @@ forwarded survey. Seven known issues remained, and each fix was another rule.
 Routes come from probes over the whole path, four times a second, and through proxies only while the direct one takes over 200 ms. A table of the peers' own measurements would be up to one
 interval old, and would route to a dead server through a third. A tunnel has one proxy. A target of the third release refuses the probe, so it gets no tunnel during a rolling upgrade.
 
+The first version left clients' forwarded requests out of the tunnels. A server then followed a leader to which it could not forward, and seed 8 of the lasting faults had calls of 9 to 27 s
+instead of 3 to 6 s.
+
 Raft's clock is slowed so that an election timeout covers three round trips to the nearest quorum. The pool's estimate grows by a quarter per ping, so the probes supply the round trip.
 
 ## Known issues

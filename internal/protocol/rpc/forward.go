@@ -74,7 +74,7 @@ func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
 		inner := request.(*envelope)
 		if err := checkProxy(call.caller); err != nil {
 			call.reply(nil, err)
-		} else if inner.methodID > routeProbeMethod.id {
+		} else if !mayBeTunneled(inner.methodID) {
 			call.reply(nil, errcode.New(errcode.Unavailable, "method %d accepts no forwarded request of a metadata server", inner.methodID))
 		} else {
 			call.deliverRequest(inner, RoleMeta)

@@ -42,6 +42,11 @@ func (p *Pool) ProbeRoute(proxy, address string, timeout time.Duration, callback
 	})
 }
 
+// mayBeTunneled excludes the methods that make up a tunnel, which therefore has one proxy. A client's forwarded request may enter one.
+func mayBeTunneled(methodID uint16) bool {
+	return methodID != forwardMethod.id && methodID != deliverMetaMethod.id
+}
+
 // applyRoute returns the connection and the request for the first hop of a call to the server of direct. It changes
 // call.method for a tunnel.
 func (p *Pool) applyRoute(direct *clientConn, call *pendingCall, request Message) (*clientConn, Message) {
@@ -49,7 +54,7 @@ func (p *Pool) applyRoute(direct *clientConn, call *pendingCall, request Message
 		return nil, request
 	}
 	proxy := p.getRoute(direct.target.address, direct.target.role).Proxy
-	if proxy == "" || call.method.id >= routeProbeMethod.id || request.SizeVT() > maxForwardedSize {
+	if proxy == "" || call.method.id == routeProbeMethod.id || !mayBeTunneled(call.method.id) || request.SizeVT() > maxForwardedSize {
 		return direct, request
 	}
 	outer, method := &envelope{methodID: call.method.id, name: direct.target.address, request: request}, forwardMethod.descriptor

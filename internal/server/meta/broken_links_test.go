@@ -260,3 +260,18 @@ func TestServerOnEmptyDiskGainsVoteBehindBrokenLink(t *testing.T) {
 		requireVote(t)
 	})
 }
+
+// meta2 follows meta1 through meta3, and is the only server that the client reaches.
+func TestClientIsForwardedThroughTunnel(t *testing.T) {
+	runWithLinkFixture(t, 3, func(t *testing.T, f *linkFixture) {
+		operator := f.cluster.Dial("remote", nil)
+		f.breakLinksOfMeta1("both", "meta2")
+		f.cluster.Net.Partition([]string{"remote"}, []string{"meta1", "meta3"})
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+		require.NoError(t, err)
+		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+	})
+}

@@ -140,7 +140,7 @@ func Start(config Config) (*Server, error) {
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
-	s.goroutines.Go(func() { routing.KeepTunnels(ctx, s.node, s.pool, config.Logger) })
+	s.goroutines.Go(func() { routing.KeepTunnels(ctx, s.node, s.pool, s.proxyPool, config.Logger) })
 	s.goroutines.Go(func() { s.preventDowngrade(ctx) })
 	s.goroutines.Go(func() {
 		select {

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,8 +24,8 @@ const (
 
 // tunnelKeeper probes the paths to the peers.
 type tunnelKeeper struct {
-	pool   *rpc.Pool
-	logger *slog.Logger
+	pool, proxyPool *rpc.Pool
+	logger          *slog.Logger
 
 	mutex sync.Mutex
 	// selectors is by address.
@@ -33,8 +34,9 @@ type tunnelKeeper struct {
 }
 
 // KeepTunnels routes the calls of pool around the links between metadata servers that are broken or slow, until ctx ends.
-func KeepTunnels(ctx context.Context, node *consensus.Node, pool *rpc.Pool, logger *slog.Logger) {
-	k := &tunnelKeeper{pool: pool, logger: logger}
+// proxyPool gets the same tunnels, because a client asks any server that follows a leader to forward to it.
+func KeepTunnels(ctx context.Context, node *consensus.Node, pool, proxyPool *rpc.Pool, logger *slog.Logger) {
+	k := &tunnelKeeper{pool: pool, proxyPool: proxyPool, logger: logger}
 	for range periodic.Ticks(ctx, probeInterval) {
 		var addresses []string
 		for _, member := range node.GetMembers() {
@@ -71,6 +73,9 @@ func (k *tunnelKeeper) runRound(addresses []string) {
 	}
 	k.selectors = selectors
 	k.pool.SetRoutes(routes)
+	tunnels := maps.Clone(routes)
+	maps.DeleteFunc(tunnels, func(_ string, route rpc.Route) bool { return route.Proxy == directPath })
+	k.proxyPool.SetRoutes(tunnels)
 }
 
 func (k *tunnelKeeper) startProbe(s *routeSelector, proxy, address string) {
