@@ -25,11 +25,12 @@ A CPU quota and a partition from the clients show only on a leader, so the serve
 
 ## Measured
 
-Three metadata servers as processes, `mixed` with 128 clients at 4,000 mutations/s, on a machine with a load of 40 to 110. The figures are the longest call of single runs.
+Three metadata servers as processes, `mixed` with 128 clients at 4,000 mutations/s, on a machine with a load of 40 to 145. The figures are the longest call of single runs.
 
 | Fault of the leader of two shards | Third release | After |
 |-|-|-|
-| Runs for 15 ms of each 100, for 15 s | 10.7 s | AFTER_DUTY |
-| Killed | 0.74 s | AFTER_KILL |
-| Paused for 10 s | 1.05 s | AFTER_HANG |
+| Runs for 15 ms of each 100, for 15 s | 10.7 s | 0.51 and 0.95 s |
+| Killed | 0.74 s | 1.05 s; the election timeout is random, from 0.6 to 1.15 s |
+| Paused for 10 s | 1.05 s | 1.02 s |
 | Cut off from 8 clients, in the simulation | Not run | 0.62 s, and it hands over within 4 s |
+| Cut off from all clients for 10 s, at 2,000 mutations/s | Not run | 0.79 s, and it hands over after 1.6 s |
