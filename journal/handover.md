@@ -34,3 +34,16 @@ Three metadata servers as processes, `mixed` with 128 clients at 4,000 mutations
 | Paused for 10 s | 1.05 s | 1.02 s |
 | Cut off from 8 clients, in the simulation | Not run | 0.62 s, and it hands over within 4 s |
 | Cut off from all clients for 10 s, at 2,000 mutations/s | Not run | 0.79 s, and it hands over after 1.6 s |
+
+## Many clients at once
+
+One process opened 5,000 connections to each of three metadata servers at once, beside `mixed` at 1,000 mutations/s. No run had an election, with the third release either: the
+clients' own handshakes were about as slow as the servers'. The clients opened no sessions. With two threads per server, the longest call of the benchmark was:
+
+| Server | Longest call |
+|-|-|
+| Third release | 2.8 s |
+| On executors | 0.56 and 0.53 s |
+| The same, with only a quarter of the threads computing each half of the handshakes | 0.34 and 0.20 s |
+
+That limit was not kept. It prevented no election, and in one run 2 of 15,000 connections failed for a reason that I did not find.
