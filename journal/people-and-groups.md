@@ -90,7 +90,8 @@ A model that had not written the design listed 22 breaks of its first version.
 | A global test for the root key can be gamed; a leaver approves a partner's key under its own name | The root is exempt per volume, and a device with two names needs its fingerprint. |
 | Approvals with `is_person` sign themselves or each other | Authority spreads from the base (`TestOnlyPersonsDeviceApprovesAnother`). |
 | A renewal looked like corruption to the third release; every writer renewed at once; exclusions grew quadratically | `GetVolume` says to upgrade; the lease; only new exclusions are listed. |
-| Devices approved under other names; a walled administrator of a group; new devices have no heads; enrolments have no backup | Not built. The docs state them, and `member deny` warns. |
+| Devices approved under other names survive | `person disable` names those that are not enrolled. Disabling them too would lock out every outside member whom a leaving partner has invited. |
+| A walled administrator of a group; new devices have no heads; enrolments have no backup | Not built. The docs state them, and `member deny` warns. |
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -138,7 +139,10 @@ With --device, it also disables the devices that this one has enrolled, except t
 			for _, device := range devices {
 				fmt.Fprintf(command.OutOrStdout(), "Device %q of %q is disabled: %v\n", device.Name, device.MemberName, device.Fingerprint())
 			}
-			return err
+			return errors.Join(err, c.VisitApprovedDevices(command.Context(), devices, func(device keyring.Device, volume string) {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q approved device %q of %q in %q, which keeps its access: %v\n",
+					arguments[0], device.Name, device.MemberName, volume, device.Fingerprint())
+			}))
 		}),
 	}
 	command.Flags().StringVar(&options.Device, "device", "", "`name` or fingerprint of the one device to disable (default: all, and open invitations)")

@@ -187,3 +187,29 @@ func (m *Manager) disableDevices(ctx context.Context, request *wire.DisableDevic
 	}
 	return nil
 }
+
+// VisitApprovedDevices calls visit once for each device that one of signers has approved, and that is neither enrolled
+// nor disabled. A thief or a leaver may hold such a device. It finds none unless the client administers the cluster.
+func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.Device, visit func(device keyring.Device, volume string)) error {
+	isVisited := map[string]bool{}
+	for batch := range slices.Chunk(signers, wire.MaxMembersPerRequest) {
+		request := &wire.FindMemberDevicesRequest{MemberName: batch[0].MemberName}
+		for _, signer := range batch {
+			request.SignerKeys = append(request.SignerKeys, signer.Key[:])
+		}
+		for more := true; more; more = len(request.PageToken) > 0 {
+			page, err := session.CallCluster(ctx, m.client, wire.FindMemberDevices, request)
+			if err != nil {
+				return err
+			}
+			for _, found := range page.Devices {
+				if !isVisited[string(found.Key)] {
+					isVisited[string(found.Key)] = true
+					visit(keyring.DescribeFoundDevice(found.OtherMemberName, found), found.VolumeName)
+				}
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+	return nil
+}

@@ -23,9 +23,12 @@ const (
 
 // FindMemberDevicesRequest searches one page of the approvals and invitations of all volumes.
 type FindMemberDevicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberName    string                 `protobuf:"bytes,1,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	PageToken     []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MemberName string                 `protobuf:"bytes,1,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	PageToken  []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If it is not empty, the reply has instead the devices that one of these has approved, and that are
+	// neither enrolled nor disabled. It is for administrators of the cluster.
+	SignerKeys    [][]byte `protobuf:"bytes,3,rep,name=signer_keys,json=signerKeys,proto3" json:"signer_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +73,13 @@ func (x *FindMemberDevicesRequest) GetMemberName() string {
 func (x *FindMemberDevicesRequest) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
+	}
+	return nil
+}
+
+func (x *FindMemberDevicesRequest) GetSignerKeys() [][]byte {
+	if x != nil {
+		return x.SignerKeys
 	}
 	return nil
 }
@@ -694,8 +704,10 @@ type FindMemberDevicesResponse_Device struct {
 	IsDisabled    bool                   `protobuf:"varint,4,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	// Another member name that the device has in some volume, if one was found.
 	OtherMemberName string `protobuf:"bytes,5,opt,name=other_member_name,json=otherMemberName,proto3" json:"other_member_name,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With signer_keys: the first volume of the page that has the device, whose name is other_member_name.
+	VolumeName    string `protobuf:"bytes,6,opt,name=volume_name,json=volumeName,proto3" json:"volume_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindMemberDevicesResponse_Device) Reset() {
@@ -759,6 +771,13 @@ func (x *FindMemberDevicesResponse_Device) GetIsDisabled() bool {
 func (x *FindMemberDevicesResponse_Device) GetOtherMemberName() string {
 	if x != nil {
 		return x.OtherMemberName
+	}
+	return ""
+}
+
+func (x *FindMemberDevicesResponse_Device) GetVolumeName() string {
+	if x != nil {
+		return x.VolumeName
 	}
 	return ""
 }
@@ -872,24 +891,28 @@ var File_people_proto protoreflect.FileDescriptor
 
 const file_people_proto_rawDesc = "" +
 	"\n" +
-	"\fpeople.proto\x12\ablindfs\x1a\rkeyring.proto\"Z\n" +
+	"\fpeople.proto\x12\ablindfs\x1a\rkeyring.proto\"{\n" +
 	"\x18FindMemberDevicesRequest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\x90\x03\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1f\n" +
+	"\vsigner_keys\x18\x03 \x03(\fR\n" +
+	"signerKeys\"\xb1\x03\n" +
 	"\x19FindMemberDevicesResponse\x12C\n" +
 	"\adevices\x18\x01 \x03(\v2).blindfs.FindMemberDevicesResponse.DeviceR\adevices\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12'\n" +
 	"\x0fhas_invitations\x18\x03 \x01(\bR\x0ehasInvitations\x128\n" +
-	"\x18is_cluster_administrator\x18\x04 \x01(\bR\x16isClusterAdministrator\x1a\xa2\x01\n" +
+	"\x18is_cluster_administrator\x18\x04 \x01(\bR\x16isClusterAdministrator\x1a\xc3\x01\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
 	"\x0erecipient_hash\x18\x03 \x01(\fR\rrecipientHash\x12\x1f\n" +
 	"\vis_disabled\x18\x04 \x01(\bR\n" +
 	"isDisabled\x12*\n" +
-	"\x11other_member_name\x18\x05 \x01(\tR\x0fotherMemberName\"\xcf\x01\n" +
+	"\x11other_member_name\x18\x05 \x01(\tR\x0fotherMemberName\x12\x1f\n" +
+	"\vvolume_name\x18\x06 \x01(\tR\n" +
+	"volumeName\"\xcf\x01\n" +
 	"\x15DisableDevicesRequest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x12C\n" +

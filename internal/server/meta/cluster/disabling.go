@@ -171,10 +171,19 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 	if err := chain.ValidateName("member name", request.MemberName); err != nil {
 		return nil, err
 	}
+	if len(request.SignerKeys) > wire.MaxMembersPerRequest {
+		return nil, errcode.New(errcode.TooLarge, "request has %d signer_keys, limit %d", len(request.SignerKeys), wire.MaxMembersPerRequest)
+	}
 	response := &wire.FindMemberDevicesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		if err := checkOwnPerson(reader, peer, request.MemberName); err != nil {
 			return err
+		}
+		if len(request.SignerKeys) > 0 {
+			if !peer.IsMember {
+				findApprovedDevices(reader, request, response)
+			}
+			return nil
 		}
 		if len(request.PageToken) == 0 && !peer.IsMember {
 			response.HasInvitations = len(listOpenInvitations(reader, request.MemberName)) > 0
@@ -197,19 +206,49 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 		if peer.IsMember {
 			return nil
 		}
-		name, searchedCount := []byte(request.MemberName), 0
-		scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
-			if searchedCount++; searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
-				response.NextPageToken = suffix
-				return false
-			}
+		name := []byte(request.MemberName)
+		scanApprovalPage(reader, request, response, func(signed []byte) {
 			if bytes.Contains(signed, name) {
 				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName && !approval.IsGroup {
 					addDevice(approval)
 				}
 			}
-			return true
 		})
 		return nil
+	})
+}
+
+// scanApprovalPage visits one page of the approvals of all volumes, and sets the token of the next.
+func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, visit func(signed []byte)) {
+	searchedCount := 0
+	scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
+		if searchedCount++; searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
+			response.NextPageToken = suffix
+			return false
+		}
+		visit(signed)
+		return true
+	})
+}
+
+// findApprovedDevices leaves out enrolled devices, because a signer cannot have chosen their keys.
+func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse) {
+	isSigner, isSeen := map[string]bool{}, map[string]bool{}
+	for _, key := range request.SignerKeys {
+		isSigner[string(key)] = true
+	}
+	scanApprovalPage(reader, request, response, func(signed []byte) {
+		approval := storedApproval{signed: signed}.decode()
+		key := approval.GetDeviceKey()
+		if !isSigner[string(approval.GetSigner())] || approval.IsGroup || isSeen[string(key)] {
+			return
+		}
+		isSeen[string(key)] = true
+		if getPersonName(reader, key) == "" && !isDisabled(reader, key) && !bytes.Equal(key, getRootKey(reader, approval.VolumeId)) {
+			response.Devices = append(response.Devices, &wire.FindMemberDevicesResponse_Device{
+				Key: key, Name: approval.DeviceName, RecipientHash: approval.RecipientHash,
+				OtherMemberName: approval.MemberName, VolumeName: findVolume(reader, approval.VolumeId).GetName(),
+			})
+		}
 	})
 }
