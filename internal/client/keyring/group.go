@@ -60,6 +60,9 @@ func VerifyGroup(name string, volume *wire.Volume, trust Trust) (Group, error) {
 	if !chain.IsGroupName(name) {
 		return Group{}, errcode.New(errcode.InvalidArgument, "%q does not start with %q", name, chain.GroupPrefix)
 	}
+	if trust.Root == (VerifyingKey{}) {
+		return Group{}, errcode.New(errcode.InvalidArgument, "no root key is configured, so %q cannot be verified; an operator can run 'blindfs person show'", name)
+	}
 	if k.verifiedChain, err = verifyChain(name, volume, trust.Root); err == nil {
 		err = k.storeHead(trust)
 	}
