@@ -153,6 +153,9 @@ func (s *Server) scheduleFeedDeletions(changes []fragment.Change) error {
 	queue.mutex.Lock()
 	for index, change := range changes {
 		inspections[index] = fragment.Change{Kind: fragment.Inspect, Key: change.Key, Blocks: change.Blocks.AndNot(queue.resolved[change.Key])}
+		if change.Kind == fragment.Delete {
+			inspections[index].Kind = fragment.Supersede
+		}
 	}
 	queue.mutex.Unlock()
 	return s.pushDeletions(deletionBatch{changes: changes, byteCount: s.countStoredBytes(inspections)})

@@ -142,7 +142,7 @@ func (s *Set) Scrub(ctx context.Context) (err error) {
 	return err
 }
 
-// Apply applies changes to every copy, and returns the blocks of Confirm and Inspect changes that no drive has. The
+// Apply applies changes to every copy, and returns the blocks of changes other than deletions that no drive has. The
 // failure of one drive does not keep the changes from the others.
 func (s *Set) Apply(changes []fragment.Change) (missing []fragment.Change, err error) {
 	err = s.excludeMoves(func() (failure error) {
@@ -179,7 +179,7 @@ func (h holders) applyChange(change fragment.Change) (missing []fragment.Change,
 			remaining.Blocks = remaining.Blocks.And(absent[0].Blocks)
 		}
 	}
-	if (change.Kind == fragment.Confirm || change.Kind == fragment.Inspect) && !remaining.Blocks.IsEmpty() {
+	if change.Kind != fragment.Delete && change.Kind != fragment.Erase && !remaining.Blocks.IsEmpty() {
 		missing = append(missing, remaining)
 	}
 	return missing, failure

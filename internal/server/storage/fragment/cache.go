@@ -3,6 +3,7 @@ package fragment
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -41,6 +42,8 @@ type cache struct {
 	// before then is first added to copies.
 	committing, uncopied bitset.BitSet
 	copies               []slotCopy
+	// omissionTime is the start of the running commit if that omits superseded entries, and otherwise zero.
+	omissionTime time.Time
 }
 
 // changes is what the next commit writes.
@@ -55,8 +58,9 @@ type changes struct {
 // slotCopy is a slot as of the start of a commit.
 type slotCopy struct {
 	slot
-	index slotIndex
-	large *entry
+	index     slotIndex
+	large     *entry
+	isOmitted bool
 }
 
 func (c *cache) initialize(mutex sync.Locker, sizeBytes int64, onEvict func(Key)) {
@@ -101,8 +105,12 @@ func (c *cache) storeEntry(index slotIndex, e *entry) {
 	if s.form == formLarge {
 		delete(c.largeEntries, index)
 	}
+	stored := s.stored
 	if s.packEntry(e); s.form == formLarge {
 		c.largeEntries[index] = &entry{slices.Clone(e.locations), e.unconfirmed, e.damaged, e.operation, e.putTime}
+	}
+	if s.stored != stored || !s.canBeOmitted() {
+		s.supersededMask = 0
 	}
 	c.unconfirmed.SetTo(uint(index), s.flags&hasUnconfirmed != 0)
 }
@@ -174,8 +182,8 @@ func (c *cache) evictSlot() bool {
 }
 
 // beginCommit takes the changes. The caller reads their slots with copyCommitted, writes them, and calls finishCommit.
-func (c *cache) beginCommit() (values map[string][]byte) {
-	values, c.uncopied = c.values, c.changed
+func (c *cache) beginCommit(omissionTime time.Time) (values map[string][]byte) {
+	values, c.uncopied, c.omissionTime = c.values, c.changed, omissionTime
 	c.uncopied.CopyFull(&c.committing)
 	c.changes = changes{values: map[string][]byte{}}
 	c.commitCount++
@@ -189,7 +197,11 @@ func (c *cache) copySlot(index slotIndex) slotCopy {
 	if s.form == formLarge {
 		copied.large = c.largeEntries[index]
 	}
-	s.committedFlags = s.flags
+	if copied.isOmitted = !c.omissionTime.IsZero() && s.isSuperseded(c.omissionTime); copied.isOmitted {
+		c.setChanged(index, true)
+	} else {
+		s.committedFlags, s.supersededMask = s.flags, 0
+	}
 	c.uncopied.Clear(uint(index))
 	return copied
 }

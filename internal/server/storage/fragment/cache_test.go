@@ -48,7 +48,7 @@ func TestCacheAndCommittedEntriesMatchModel(t *testing.T) {
 		hash := keyHash(key.Window % 50 * 0x9e3779b9)
 		switch choice := random.IntN(20); {
 		case snapshot == nil && (choice == 0 || c.isFull()):
-			c.beginCommit()
+			c.beginCommit(time.Time{})
 			snapshot, copies, cursor = maps.Clone(expected), nil, 0
 		case snapshot != nil && (choice < 3 || c.isFull()):
 			page := c.copyCommitted(nil, &cursor)

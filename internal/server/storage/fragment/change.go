@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -18,6 +19,8 @@ const (
 	Erase
 	// Inspect changes nothing, and only finds the missing blocks.
 	Inspect
+	// Supersede is like Inspect, for blocks that will be deleted within seconds. From now on a crash may lose them.
+	Supersede
 )
 
 // Change updates blocks of one fragment. Blocks that are not stored are unaffected.
@@ -34,8 +37,8 @@ type Change struct {
 // changeStepSize is the number of changes that are applied while the mutex is held. Their cache misses overlap.
 const changeStepSize = 16
 
-// Apply applies changes in order. They are durable at the next checkpoint. For each Confirm or Inspect change
-// with blocks that are not live, missing has a change with those blocks.
+// Apply applies changes in order. They are durable at the next checkpoint. For each change that is not a deletion and
+// has blocks that are not live, missing has a change with those blocks.
 func (s *Store) Apply(changes []Change) (missing []Change, err error) {
 	for step := range slices.Chunk(changes, changeStepSize) {
 		if missing, err = s.applyStep(step, missing); err != nil {
@@ -50,11 +53,12 @@ func (s *Store) applyStep(changes, missing []Change) ([]Change, error) {
 	for index := range changes {
 		hashes[index] = s.hashKey(changes[index].Key)
 	}
+	now := time.Now()
 	s.mutex.lockInBackground()
 	defer s.mutex.Unlock()
 	s.prefetchSum += s.cache.prefetchSlots(hashes[:len(changes)])
 	for index, change := range changes {
-		blocks, err := s.applyChange(change, hashes[index])
+		blocks, err := s.applyChange(change, hashes[index], now)
 		if err != nil {
 			return nil, err
 		}
@@ -66,8 +70,9 @@ func (s *Store) applyStep(changes, missing []Change) ([]Change, error) {
 }
 
 // applyChange is called with the mutex held.
-func (s *Store) applyChange(change Change, hash keyHash) (missing Bitmap, err error) {
-	if change.Kind != Inspect {
+func (s *Store) applyChange(change Change, hash keyHash, now time.Time) (missing Bitmap, err error) {
+	isReadOnly := change.Kind == Inspect || change.Kind == Supersede
+	if !isReadOnly {
 		if err := s.waitForCache(); err != nil {
 			return Bitmap{}, err
 		}
@@ -77,7 +82,10 @@ func (s *Store) applyChange(change Change, hash keyHash) (missing Bitmap, err er
 		return Bitmap{}, err
 	}
 	previous, next, live := &e.previous, &e.next, e.previous.getLive()
-	if change.Kind == Inspect {
+	if change.Kind == Supersede && e.index != noSlot {
+		s.cache.getSlot(e.index).markSuperseded(change.Blocks, now)
+	}
+	if isReadOnly {
 		return change.Blocks.AndNot(live), nil
 	}
 	var spared Bitmap

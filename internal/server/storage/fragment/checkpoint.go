@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,10 +17,10 @@ import (
 
 // Checkpoint makes every earlier change durable. The store calls it every few seconds. It fails with
 // ENOSPC instead of waiting for space.
-func (s *Store) Checkpoint() error { return s.persistChanges(isAlwaysNeeded) }
+func (s *Store) Checkpoint() error { return s.persistChanges(isAlwaysNeeded, false) }
 
 // persistChanges is like publishChanges, and also makes the published changes durable.
-func (s *Store) persistChanges(isNeeded func(*changes) bool) error {
+func (s *Store) persistChanges(isNeeded func(*changes) bool, omitsSuperseded bool) error {
 	s.checkpointLock.acquire()
 	defer s.checkpointLock.release()
 	return s.useIndex(func() (err error) {
@@ -27,7 +28,7 @@ func (s *Store) persistChanges(isNeeded func(*changes) bool) error {
 		if err := s.waitForFlush(); err != nil {
 			return err
 		}
-		if err := s.commitChanges(isNeeded); err != nil || s.isFlushed {
+		if err := s.commitChanges(isNeeded, omitsSuperseded); err != nil || s.isFlushed {
 			return err
 		}
 		if s.pendingFlush, err = s.index.AsyncFlush(); err != nil {
@@ -104,28 +105,35 @@ func isNeverNeeded(*changes) bool  { return false }
 func (s *Store) publishChanges(isNeeded func(*changes) bool) error {
 	s.checkpointLock.acquire()
 	defer s.checkpointLock.release()
-	return s.useIndex(func() error { return s.commitChanges(isNeeded) })
+	return s.useIndex(func() error { return s.commitChanges(isNeeded, false) })
 }
 
 // commitChanges writes the changes to Pebble in one batch, so that whichever memtables a crash keeps, the index is
 // in a state that it had at the start of a commit. The caller holds checkpointLock.
-func (s *Store) commitChanges(isNeeded func(*changes) bool) error {
+func (s *Store) commitChanges(isNeeded func(*changes) bool, omitsSuperseded bool) error {
 	s.mutex.Lock()
 	if err := s.err; err != nil || !isNeeded(&s.cache.changes) {
 		s.mutex.Unlock()
 		return err
 	}
-	if s.counters.saveChanges(s.cache.setValue); s.cache.changedCount+len(s.cache.values) == 0 {
+	saved := s.counters.takeChanges()
+	if s.cache.changedCount+len(s.cache.values)+len(saved.segments)+len(saved.groups) == 0 {
 		s.mutex.Unlock()
 		return nil
 	}
 	s.cache.setValue([]byte{checkpointTable}, encodeIntegers(format.Version, int64(s.applied.Segment), int64(s.applied.Offset)))
-	batch := indexBatch{Batch: s.index.NewBatchWithSize(s.cache.changedCount * 2 * keySize)}
-	values := s.cache.beginCommit()
+	var omissionTime time.Time
+	if omitsSuperseded {
+		omissionTime = time.Now()
+	}
+	batchSize := s.cache.changedCount * keySize
+	values := s.cache.beginCommit(omissionTime)
 	s.mutex.Unlock()
 
 	s.isFlushed = false
-	deleted := s.writeEntries(&batch)
+	batch := indexBatch{Batch: s.index.NewBatchWithSize(batchSize)}
+	deleted := s.writeEntries(&batch, &saved)
+	saved.writeChanges(&batch)
 	for key, value := range values {
 		batch.writeKey([]byte(key), value, value != nil, true)
 	}
@@ -138,6 +146,7 @@ func (s *Store) commitChanges(isNeeded func(*changes) bool) error {
 	}
 	s.mutex.Lock()
 	s.cache.finishCommit()
+	s.counters.finishCommit(&saved)
 	s.mutex.Unlock()
 	for indices := range slices.Chunk(deleted, changeStepSize) {
 		s.mutex.lockInBackground()
@@ -149,8 +158,9 @@ func (s *Store) commitChanges(isNeeded func(*changes) bool) error {
 	return nil
 }
 
-// writeEntries adds the slots of the running commit to batch, and returns those of deleted entries.
-func (s *Store) writeEntries(batch *indexBatch) (deleted []slotIndex) {
+// writeEntries adds the slots of the running commit to batch, and subtracts the omitted ones from saved. It returns
+// those whose entries may be deleted.
+func (s *Store) writeEntries(batch *indexBatch, saved *counters) (deleted []slotIndex) {
 	var page []slotCopy
 	var indexKey, value []byte
 	var buffer [1]location
@@ -168,6 +178,11 @@ func (s *Store) writeEntries(batch *indexBatch) (deleted []slotIndex) {
 				value = appendEntry(value[:0], copied.large)
 			case formPacked:
 				e := copied.unpackEntry(buffer[:0])
+				if copied.isOmitted {
+					saved.replaceEntry(copied.key, &e, &entry{})
+					deleted = append(deleted, copied.index)
+					continue
+				}
 				value = appendEntry(value[:0], &e)
 			default:
 				deleted = append(deleted, copied.index)

@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"encoding/binary"
+	"maps"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -137,27 +138,47 @@ func (c *counters) setSegment(number uint64, usage segmentUsage) {
 	}
 }
 
-// saveChanges passes the index key and value of each changed counter to setValue.
-func (c *counters) saveChanges(setValue func(key, value []byte)) {
+// takeChanges returns a copy of the counters that have changed since the last call.
+func (c *counters) takeChanges() counters {
+	changed := newCounters()
 	for number := range c.dirtySegments {
-		var value []byte
-		if usage, ok := c.segments[number]; ok {
-			value = encodeIntegers(usage.usedBytes, usage.garbageTime)
-		}
-		setValue(binary.BigEndian.AppendUint64([]byte{segmentTable}, number), value)
-	}
-	for group, stats := range c.groups {
-		if !stats.isDirty {
-			continue
-		}
-		stats.digest.publishedDelta, stats.isDirty = stats.digest.delta, false
-		var value []byte
-		if stats.FragmentCount > 0 {
-			value = encodeIntegers(stats.LiveBytes, stats.FragmentCount, stats.UnconfirmedCount, stats.DamagedCount)
-		}
-		setValue(binary.BigEndian.AppendUint32([]byte{groupTable}, group), value)
+		changed.segments[number] = c.segments[number]
 	}
 	clear(c.dirtySegments)
+	for group, counters := range c.groups {
+		if counters.isDirty {
+			counters.isDirty = false
+			changed.groups[group] = new(*counters)
+		}
+	}
+	return changed
+}
+
+// writeChanges writes a result of takeChanges, from which omitted entries may have been subtracted.
+func (c *counters) writeChanges(batch *indexBatch) {
+	writeSegment := func(number uint64) {
+		usage := c.segments[number]
+		batch.writeKey(binary.BigEndian.AppendUint64([]byte{segmentTable}, number), encodeIntegers(usage.usedBytes, usage.garbageTime), usage.usedBytes > 0, true)
+	}
+	for number := range c.segments {
+		writeSegment(number)
+	}
+	for number := range c.dirtySegments { // The subtraction may have removed it from segments.
+		writeSegment(number)
+	}
+	for group, stats := range c.groups {
+		value := encodeIntegers(stats.LiveBytes, stats.FragmentCount, stats.UnconfirmedCount, stats.DamagedCount)
+		batch.writeKey(binary.BigEndian.AppendUint32([]byte{groupTable}, group), value, stats.FragmentCount > 0, true)
+	}
+}
+
+// finishCommit takes the counters that were written. The next commit again writes those that lack omitted entries.
+func (c *counters) finishCommit(written *counters) {
+	maps.Copy(c.dirtySegments, written.dirtySegments)
+	for group, saved := range written.groups {
+		counters := c.groups[group]
+		counters.digest.publishedDelta, counters.isDirty = saved.digest.delta, counters.isDirty || saved.isDirty
+	}
 }
 
 func (c *counters) loadSegment(key, value []byte) (bool, error) {

@@ -55,7 +55,7 @@ func (s *Store) eraseQueuedRanges(ctx context.Context, activeSegment uint64) err
 			return err
 		}
 		// A crash must not make the overwritten blocks live again.
-		if err := s.persistChanges(isNeverNeeded); err != nil {
+		if err := s.persistChanges(isNeverNeeded, false); err != nil {
 			return err
 		}
 		err = s.log.Erase(segment, ranges)

@@ -229,7 +229,7 @@ func (s *Store) removeGarbage(ctx context.Context) error {
 		}
 	}
 	// Freeing space must not need any, so removal goes on without the checkpoint.
-	checkpointErr := s.Checkpoint()
+	checkpointErr := s.persistChanges(isAlwaysNeeded, true)
 	if checkpointErr != nil && !disk.LacksSpace(checkpointErr) {
 		return checkpointErr
 	}

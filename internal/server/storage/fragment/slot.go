@@ -8,7 +8,7 @@ type slot struct {
 	key       Key
 	segment   uint64
 	operation Operation
-	putTime   int64
+	putTime   int64 // or, once the entry is confirmed, when supersededMask last grew
 	offset    uint32
 	hash      uint32
 	// pinCount is the number of log records that will change the entry once they are durable.
@@ -18,6 +18,8 @@ type slot struct {
 	// flags are those of the entry, and committedFlags those of the entry at the last commit.
 	flags, committedFlags entryFlags
 	isReferenced          bool // since the eviction last passed the slot
+	// supersededMask has a bit for each stored block that is about to be deleted.
+	supersededMask uint16
 }
 
 type slotForm uint8

@@ -8,7 +8,7 @@
 // Invariants:
 //   - A block is live, and its put acknowledged, only after its record is durable.
 //   - A crash rolls the index back to a checkpoint and then repeats the later puts. It can undo a
-//     confirmation or a deletion, but never loses a live block.
+//     confirmation or a deletion, but never loses a live block unless a Supersede change has named it.
 //   - A segment is removed only when it has no live or damaged block, and after a checkpoint unless the disk has no
 //     space for one. Open then finds the moved blocks in the log, and reports the deleted ones as damaged.
 //   - A read verifies every block that it returns. One that fails is flagged as damaged, and keeps its bytes
