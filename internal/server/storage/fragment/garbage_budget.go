@@ -2,6 +2,7 @@ package fragment
 
 import (
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -33,6 +34,8 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
+	// isLoadHeavy is set while the puts put the target out of reach.
+	isLoadHeavy bool
 	// retryTimes has the next compaction time of the segments that damaged blocks kept from being emptied.
 	retryTimes map[uint64]time.Time
 }
@@ -64,7 +67,12 @@ func (r *reclaimer) estimatePutBytes(period time.Duration) int64 {
 // usedBytes is the log space of the liveBytes of sealed blocks, and otherBytes is the size of the files outside the log.
 func (r *reclaimer) planRound(liveBytes, usedBytes, otherBytes int64) (toleratedBytes int64) {
 	r.interval = reclaimInterval
-	if r.recentBytes > usedBytes/8*3 {
+	wasLoadHeavy := r.isLoadHeavy
+	if r.isLoadHeavy = r.recentBytes > usedBytes/8*3; r.isLoadHeavy {
+		// A load reaches all servers at once. A put waits for only two, so their rounds should not coincide.
+		if !wasLoadHeavy {
+			r.interval = minReclaimInterval + rand.N(reclaimInterval-minReclaimInterval)
+		}
 		// At this rate the superseded blocks that await deletion put the target out of reach. Recent blocks
 		// are the likeliest to be superseded, so waiting a round avoids copying them.
 		return usedBytes/4 + r.recentBytes
