@@ -30,10 +30,6 @@ const (
 	// are merged when there are more than maxSmallSegments.
 	smallSegmentDivisor = 16
 	maxSmallSegments    = 16
-	// Copies are cold and puts are hot, and a segment that mixes them is costly to compact. So compaction runs in bursts
-	// that free burstSegmentCount segments, or 1/burstDivisor of the tolerated garbage if that is less.
-	burstSegmentCount = 8
-	burstDivisor      = 8
 	// interruptedCompactionTime is a segmentUsage.garbageTime that has always expired.
 	interruptedCompactionTime = -1 << 62
 	// typicalIndexEntrySize is the size of a fragment in a compacted index.
@@ -65,10 +61,8 @@ func (c candidate) getPriority(activeSegment uint64) float64 {
 // reclaimPolicy selects the segments of one round.
 type reclaimPolicy struct {
 	toleratedBytes int64 // of garbage
-	// minFreedBytes is what a round frees if it compacts at all.
-	minFreedBytes int64
-	isExhaustive  bool // compact any segment with garbage
-	maxMovedBytes int64
+	isExhaustive   bool  // compact any segment with garbage
+	maxMovedBytes  int64
 	// roundBytes is the copying after which the round ends, since copies and their sources exist together until then.
 	roundBytes       int64
 	usesReserveFiles bool // for the copies
@@ -160,7 +154,6 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	}
 	// Garbage takes at most half of the headroom, and none that the largest put needs.
 	policy.toleratedBytes = max(min(toleratedBytes, (space.getHeadroom(usedBytes)-maxRecordSize)/2), 0)
-	policy.minFreedBytes = min(burstSegmentCount*int64(s.options.SegmentSize), policy.toleratedBytes/burstDivisor)
 	policy.keepsSpares = space.canAllocate(0, false) && s.reclaimer.recentBytes >= int64(s.options.SegmentSize/idleDivisor)
 	switch {
 	case !policy.keepsSpares:
@@ -313,9 +306,6 @@ func (s *Store) selectVictims(policy reclaimPolicy) (victims []candidate) {
 		if isSmall(c) {
 			smallCount++
 		}
-	}
-	if excessBytes > 0 {
-		excessBytes = max(excessBytes, policy.minFreedBytes)
 	}
 	slices.SortFunc(others, func(a, b candidate) int {
 		return cmp.Compare(b.getPriority(active.Number), a.getPriority(active.Number))

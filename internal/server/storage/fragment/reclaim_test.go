@@ -119,17 +119,3 @@ func TestCompactionLeavesLastSpaceToTruncates(t *testing.T) {
 		require.Less(t, s.GetStats().DiskBytes, diskBytes*2/3)
 	})
 }
-
-// The puts of one round fill less than a segment, as on a large disk. Compacting in each round would mix them with copies.
-func TestSlowOverwritesAreCompactedInBursts(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		load, random := overwriteLoad{fragmentCount: 4000, blockCount: 2, overwritesPerTick: 1, tickCount: 16_000}, rand.New(rand.NewPCG(1, 0))
-		ranks, indices := rand.NewZipf(random, 1.05, 1, uint64(load.fragmentCount-1)), random.Perm(load.fragmentCount)
-		load.chooseIndex = func() int { return indices[ranks.Uint64()] }
-		sizeRatio, amplification := load.measureCost(t, openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 512 << 10 }))
-		require.Less(t, sizeRatio, 1.5)
-		require.Less(t, amplification, 2.4)
-	})
-}
