@@ -65,9 +65,6 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 	if err := t.volume.CheckLive(); err != nil {
 		return nil, err
 	}
-	if len(entries) > 0 {
-		t.dropIdleHold(entries[len(entries)-1]) // A change removes or replaces the child of its last entry, if there is one.
-	}
 	recorded, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, t.guard, func(ctx context.Context, operation *wire.OperationID) error {
 		var refusal error
 		err := t.volume.Retry(ctx, func() error {

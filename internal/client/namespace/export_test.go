@@ -26,6 +26,3 @@ func (t *Tree) OpenEntry(ctx context.Context, parent format.FileID, view *wire.I
 func (t *Tree) VerifyEntry(ctx context.Context, parent format.FileID, name string, view *wire.InodeView) (format.FileID, error) {
 	return t.verifyEntry(ctx, entryName{parent, name}, view)
 }
-
-// IdleHoldDuration is how long a hold outlasts its last handle.
-const IdleHoldDuration = idleHoldDuration

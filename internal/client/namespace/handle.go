@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,9 +45,6 @@ type openFile struct {
 	requestedSession, heldSession uint64
 	// isVerified is set once a reply has confirmed that the inode existed when it got a hold.
 	isVerified atomic.Bool
-	// keepsIdleHold delays the release of the hold until idleHoldDuration after closedAt.
-	keepsIdleHold bool
-	closedAt      time.Time
 }
 
 // handleTable has the open files of a volume. The zero value is empty.
@@ -102,7 +100,6 @@ func (h *Handle) Close() {
 		delete(table.open, h.file.id)
 		if h.file.requestedSession != 0 {
 			table.closed[h.file], table.reusable[h.file.id] = true, h.file
-			h.file.closedAt, h.file.keepsIdleHold = time.Now(), h.file.keepsIdleHold && len(table.reusable) <= maxIdleHolds
 		}
 	})
 }
@@ -222,16 +219,11 @@ func (table *handleTable) listUpdates(sessionID uint64) (updates []holdUpdate) {
 			updates = append(updates, holdUpdate{file, false})
 		}
 	}
+	// The holds of an earlier session end with it. Session IDs increase.
+	maps.DeleteFunc(table.closed, func(file *openFile, _ bool) bool { return file.requestedSession < sessionID })
+	clear(table.reusable)
 	for file := range table.closed {
-		if file.requestedSession >= sessionID && file.keepsIdleHold && time.Since(file.closedAt) < idleHoldDuration {
-			continue
-		}
-		if table.reusable[file.id] == file {
-			delete(table.reusable, file.id)
-		}
-		if file.requestedSession < sessionID { // The holds of an earlier session end with it. Session IDs increase.
-			delete(table.closed, file)
-		} else if file.requestedSession == sessionID {
+		if file.requestedSession == sessionID {
 			updates = append(updates, holdUpdate{file, true})
 		}
 	}

@@ -1,24 +1,16 @@
 package namespace
 
-// A hold must be committed before OpenHeld returns, which takes a round trip unless the session has it already. So a hold
-// outlasts its handles by idleHoldDuration, a creation includes one, and each request asks for those of predicted opens.
+// A hold must be committed before OpenHeld returns, which takes a round trip unless the session has it already. So a
+// creation includes one, and a request also asks for those of predicted opens. No server can tell that a silent client has not
+// used a hold, so it retains them all. An unused one is therefore released within holdInterval, like that of a closed file.
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-)
-
-const (
-	// idleHoldDuration delays the reclamation of a file that another client removes.
-	idleHoldDuration = 4 * time.Second
-	// maxIdleHolds bounds the closed files that a crashed client retains.
-	maxIdleHolds = 2048
 )
 
 // OpenPredictor returns fewer than wire.MaxHoldsPerRequest other files that the caller will probably open soon.
@@ -90,7 +82,7 @@ func (t *Tree) commitHold(ctx context.Context, file *openFile, predict OpenPredi
 func (table *handleTable) requestHold(file *openFile, sessionID uint64) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	file.requestedSession, file.keepsIdleHold = max(file.requestedSession, sessionID), true
+	file.requestedSession = max(file.requestedSession, sessionID)
 	return file.heldSession < sessionID || !file.isVerified.Load()
 }
 
@@ -98,18 +90,4 @@ func (table *handleTable) requestHold(file *openFile, sessionID uint64) bool {
 func (table *handleTable) confirmCreatedHold(file *openFile, sessionID uint64) {
 	table.confirmUpdates(sessionID, []holdUpdate{{file: file}})
 	file.isVerified.Store(true)
-}
-
-// dropIdleHold lets the hold on the child of a removed entry end with its last handle, so that its space is freed sooner.
-func (t *Tree) dropIdleHold(removed entryName) {
-	child, ok := t.recentChildren.Peek(removed)
-	if !ok {
-		return
-	}
-	table := &t.handles
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if file := cmp.Or(table.open[child], table.reusable[child]); file != nil {
-		file.keepsIdleHold = false
-	}
 }

@@ -10,18 +10,23 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// maxPredictedOpens bounds the holds that are wasted if a walk ends.
-const maxPredictedOpens = 64
+const (
+	// maxPredictedOpens bounds the holds that are wasted if a walk ends, and that a crash then retains.
+	maxPredictedOpens = 64
+	// Each open within predictionWindow allows predictionsPerOpen. An unused hold lasts about as long.
+	predictionWindow   = 500 * time.Millisecond
+	predictionsPerOpen = 4
+)
 
-// unopenedFiles has the regular files of a listed page that have been neither opened nor predicted.
+// unopenedFiles has the regular files of a listed page that have not been opened, in the order of the listing.
 type unopenedFiles struct{ ids []format.FileID }
 
 // openHistory detects that a program opens the files that it has listed.
 type openHistory struct {
 	// pages has the page of each file that was listed and not opened since.
 	pages *simplelru.LRU[format.FileID, *unopenedFiles]
-	// lastOpenTime is that of the last open of such a file.
-	lastOpenTime time.Time
+	// openTimes are those of the last opens of such files, in ascending order.
+	openTimes []time.Time
 }
 
 func (h *openHistory) addPage(entries []namespace.PositionedEntry) {
@@ -34,7 +39,16 @@ func (h *openHistory) addPage(entries []namespace.PositionedEntry) {
 	}
 }
 
-// RecordOpen takes an open of a file. Within a walk it returns the predictor of the next ones, and otherwise nil.
+// addOpen returns how many opens the earlier ones predict.
+func (h *openHistory) addOpen() int {
+	for len(h.openTimes) > maxPredictedOpens/predictionsPerOpen || len(h.openTimes) > 0 && time.Since(h.openTimes[0]) > predictionWindow {
+		h.openTimes = h.openTimes[1:]
+	}
+	h.openTimes = append(h.openTimes, time.Now())
+	return (len(h.openTimes) - 1) * predictionsPerOpen
+}
+
+// RecordOpen takes an open of a file. For a listed one it returns the predictor of the next opens, and otherwise nil.
 func (p *Prefetcher) RecordOpen(id format.FileID) namespace.OpenPredictor {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -43,18 +57,14 @@ func (p *Prefetcher) RecordOpen(id format.FileID) namespace.OpenPredictor {
 		return nil
 	}
 	p.opens.pages.Remove(id)
-	if index := slices.Index(page.ids, id); index >= 0 {
-		page.ids = slices.Delete(page.ids, index, index+1)
-	}
-	isInWalk := isRecent(p.opens.lastOpenTime)
-	if p.opens.lastOpenTime = time.Now(); !isInWalk {
-		return nil
-	}
+	index, count := slices.Index(page.ids, id), p.opens.addOpen()
+	page.ids = slices.Delete(page.ids, index, index+1)
 	return func() (predicted []format.FileID) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		count := min(len(page.ids), maxPredictedOpens)
-		predicted, page.ids = page.ids[:count:count], page.ids[count:]
+		for distance := range min(len(page.ids), count) {
+			predicted = append(predicted, page.ids[(index+distance)%len(page.ids)])
+		}
 		return predicted
 	}
 }

@@ -156,6 +156,6 @@ func TestOpeningWalkRequestsHoldsOncePerDirectory(t *testing.T) {
 				handle.Close()
 			}
 		}
-		require.InDelta(f, directoryCount, f.holdCount.Load(), directoryCount/4)
+		require.Less(f, f.holdCount.Load(), int64(3*directoryCount/2))
 	})
 }

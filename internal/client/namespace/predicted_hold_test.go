@@ -28,11 +28,11 @@ func TestOpenWithoutRequestOutlastsRemovalDuringPartition(t *testing.T) {
 		clienttest.DisableTrash(t, other)
 		defer holder.EnableSessionRecovery()()
 		ids := map[string]format.FileID{}
-		for name, creator := range map[string]*client.Volume{"closed": other, "predicted": other, "created": holder} {
-			ids[name] = clienttest.CreateInode(t, creator, format.RootID, name, namespace.NewInode{Data: []byte(name), IsHeld: creator == holder}).ID
+		for _, name := range []string{"closed", "predicted"} {
+			ids[name] = clienttest.CreateInode(t, other, format.RootID, name, namespace.NewInode{Data: []byte(name)}).ID
 		}
 		openAndClose(t, holder, ids["closed"], ids["predicted"])
-		time.Sleep(2 * time.Second)
+		ids["created"] = clienttest.CreateInode(t, holder, format.RootID, "created", namespace.NewInode{Data: []byte("created"), IsHeld: true}).ID
 
 		cluster.Net.Isolate("holder")
 		var handles []*namespace.Handle
@@ -52,7 +52,7 @@ func TestOpenWithoutRequestOutlastsRemovalDuringPartition(t *testing.T) {
 		for _, handle := range handles {
 			handle.Close()
 		}
-		time.Sleep(namespace.IdleHoldDuration + reclaimDelay)
+		time.Sleep(reclaimDelay)
 		for _, id := range ids {
 			requireReclaimed(t, other, id)
 		}
@@ -63,6 +63,7 @@ func TestUnusedAndReclaimedPredictionsHaveNoEffect(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		holder, other := cluster.OpenVolume("holder"), cluster.OpenVolume("other")
 		clienttest.DisableTrash(t, other)
+		defer holder.EnableSessionRecovery()()
 		opened := clienttest.CreateInode(t, other, format.RootID, "opened", namespace.NewInode{}).ID
 		unused := clienttest.CreateInode(t, other, format.RootID, "unused", namespace.NewInode{}).ID
 		missing := format.NewFileIDAmong(1, 1)
@@ -70,8 +71,13 @@ func TestUnusedAndReclaimedPredictionsHaveNoEffect(t *testing.T) {
 		_, err := holder.OpenHeld(t.Context(), missing, nil)
 		require.ErrorIs(t, err, errcode.FileDeleted)
 
+		time.Sleep(time.Second)
+		cluster.Net.Isolate("holder")
+		defer cluster.Net.Heal()
+		require.NoError(t, other.Unlink(t.Context(), format.RootID, "opened"))
 		require.NoError(t, other.Unlink(t.Context(), format.RootID, "unused"))
-		time.Sleep(namespace.IdleHoldDuration + reclaimDelay)
+		time.Sleep(2 * reclaimDelay)
+		requireReclaimed(t, other, opened)
 		requireReclaimed(t, other, unused)
 	})
 }
