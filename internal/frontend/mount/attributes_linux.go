@@ -96,7 +96,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			info, err := f.volume.Stat(ctx, n.id)
 			if n.describeReclaimed(err, &out.Attr) {
 				return nil
-			} else if err != nil && endsCreation {
+			}
+			if err != nil && endsCreation {
 				return failAfterEffect(err)
 			} else if err != nil {
 				return err
