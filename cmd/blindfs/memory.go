@@ -13,6 +13,9 @@ const (
 	benchMemoryLimit   = 8 << 30
 )
 
+// defaultCacheBytes is what a server of either role takes without cache_bytes.
+const defaultCacheBytes = 512 << 20
+
 // configureGarbageCollector trades memory for CPU time up to memoryLimit. The environment variables
 // GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(memoryLimit int64) {
