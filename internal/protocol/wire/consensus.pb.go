@@ -352,8 +352,10 @@ type RaftMessage struct {
 	TickDelayMicroseconds uint32 `protobuf:"varint,33,opt,name=tick_delay_microseconds,json=tickDelayMicroseconds,proto3" json:"tick_delay_microseconds,omitempty"`
 	DeclinesLoad          bool   `protobuf:"varint,34,opt,name=declines_load,json=declinesLoad,proto3" json:"declines_load,omitempty"`
 	HealthyTicks          uint64 `protobuf:"varint,35,opt,name=healthy_ticks,json=healthyTicks,proto3" json:"healthy_ticks,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// In a heartbeat response: the replica has known no leader for seconds since it last led.
+	HadLongOutage bool `protobuf:"varint,36,opt,name=had_long_outage,json=hadLongOutage,proto3" json:"had_long_outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -517,6 +519,13 @@ func (x *RaftMessage) GetHealthyTicks() uint64 {
 		return x.HealthyTicks
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetHadLongOutage() bool {
+	if x != nil {
+		return x.HadLongOutage
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -2400,7 +2409,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xdf\x04\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\x87\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2423,7 +2432,8 @@ const file_consensus_proto_rawDesc = "" +
 	"writeTicks\x126\n" +
 	"\x17tick_delay_microseconds\x18! \x01(\rR\x15tickDelayMicroseconds\x12#\n" +
 	"\rdeclines_load\x18\" \x01(\bR\fdeclinesLoad\x12#\n" +
-	"\rhealthy_ticks\x18# \x01(\x04R\fhealthyTicks\"I\n" +
+	"\rhealthy_ticks\x18# \x01(\x04R\fhealthyTicks\x12&\n" +
+	"\x0fhad_long_outage\x18$ \x01(\bR\rhadLongOutage\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -339,6 +339,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HadLongOutage {
+		i--
+		if m.HadLongOutage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HealthyTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthyTicks))
 		i--
@@ -2393,6 +2405,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.HealthyTicks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HealthyTicks))
 	}
+	if m.HadLongOutage {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4207,6 +4222,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadLongOutage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadLongOutage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

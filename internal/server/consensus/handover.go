@@ -48,6 +48,8 @@ type replicaHealth struct {
 	declinesLoad bool
 	// healthyTicks counts the consecutive ticks under this leader in which no replica of the server has lagged.
 	healthyTicks uint64
+	// hadLongOutage is set from when the replica has known no leader for firstGroupDelayTicks until it leads.
+	hadLongOutage bool
 }
 
 // leaderHealth describes a leader.
@@ -66,10 +68,10 @@ type leaderHealth struct {
 	isCutOff bool
 	// isAwaitingLearner is set if every quorum needs this leader's disk until a responding learner votes.
 	isAwaitingLearner bool
-	// refusesRebalancing rules out a handover for rank alone, and rebalanceDelayTicks postpones it.
-	refusesRebalancing  bool
-	rebalanceDelayTicks uint64
-	ticksSinceAttempt   uint64
+	// refusesRebalancing rules out a handover for rank alone.
+	refusesRebalancing bool
+	isFirstGroup       bool
+	ticksSinceAttempt  uint64
 }
 
 // candidateHealth describes a responding voter.
@@ -118,7 +120,10 @@ var handoverReasons = []handoverReason{
 		return l.isLeaving && c.isAssigned && c.canLead()
 	}},
 	{name: "rank", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
-		requiredTicks := uint64(cmp.Or(c.rank*rankDelayTicks, rebalanceTicks)) + l.rebalanceDelayTicks
+		requiredTicks := uint64(cmp.Or(c.rank*rankDelayTicks, rebalanceTicks))
+		if l.isFirstGroup && !c.hadLongOutage {
+			requiredTicks += firstGroupDelayTicks
+		}
 		return c.rank < l.rank && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
 			(c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
 	}},

@@ -24,8 +24,7 @@ type leadershipTransfer struct {
 	healthyTickCount, staleTickCount uint64
 	// leaderlessTickCount is the number of consecutive ticks without a known leader.
 	leaderlessTickCount uint64
-	// outageMemoryEndTick is when the last outage of firstGroupDelayTicks ceases to count.
-	outageMemoryEndTick uint64
+	hadLongOutage       bool
 	// attemptTick is when this replica last started a transfer, or 0.
 	attemptTick uint64
 	// countedRequests is the part of Group.requestCount that serverHealth has.
@@ -57,9 +56,8 @@ func (t *leadershipTransfer) tick() {
 	t.staleTickCount = countIf(t.staleTickCount, g.isLeader() && g.node.isFirstGroupStale.Load())
 	// A server that is still catching up competes with a leader for its disk.
 	t.healthyTickCount = countIf(t.healthyTickCount, !g.isLeader() && !isLagging && !server.hasLaggingGroup)
-	if t.leaderlessTickCount = countIf(t.leaderlessTickCount, g.softState.Lead == raft.None); t.leaderlessTickCount >= firstGroupDelayTicks {
-		t.outageMemoryEndTick = g.tickCount + 2*firstGroupDelayTicks
-	}
+	t.leaderlessTickCount = countIf(t.leaderlessTickCount, g.softState.Lead == raft.None)
+	t.hadLongOutage = !g.isLeader() && (t.hadLongOutage || t.leaderlessTickCount >= firstGroupDelayTicks)
 	if g.isLeader() {
 		t.handOver()
 	} else if t.healthyTickCount%lagSampleTicks == 1 && g.getRank(g.node.self) < g.getRank(g.leadership.Load().leader) {
@@ -92,12 +90,13 @@ func (t *leadershipTransfer) reportHealth(m *wire.RaftMessage) {
 	n := t.group.node
 	m.Lagging, m.FollowsClusterGroup, m.HealthyTicks = t.group.health.isLagging.Load(), !n.isFirstGroupStale.Load(), t.healthyTickCount
 	m.TickDelayMicroseconds, m.DeclinesLoad = uint32(n.health.getTickDelay().Microseconds()), n.health.declinesLoad.Load()
+	m.HadLongOutage = t.hadLongOutage
 }
 
 func decodeHealth(m *wire.RaftMessage) replicaHealth {
 	return replicaHealth{
 		writeTicks: m.WriteTicks, isLagging: m.Lagging, followsClusterGroup: m.FollowsClusterGroup, healthyTicks: m.HealthyTicks,
-		tickDelay: time.Duration(m.TickDelayMicroseconds) * time.Microsecond, declinesLoad: m.DeclinesLoad,
+		tickDelay: time.Duration(m.TickDelayMicroseconds) * time.Microsecond, declinesLoad: m.DeclinesLoad, hadLongOutage: m.HadLongOutage,
 	}
 }
 
@@ -125,13 +124,10 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 	leader := leaderHealth{
 		rank: g.getRank(n.self), writeAge: g.writer.getWriteAge(), tickDelay: n.health.getTickDelay(),
 		staleTicks: t.staleTickCount, hasFirstGroupLeader: n.Group(0).health.hadLeaderContact.Load(), isLeaving: g.configurator.isLeaving,
-		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusesTakeovers.Load(), ticksSinceAttempt: math.MaxUint64,
+		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusesTakeovers.Load(), ticksSinceAttempt: math.MaxUint64, isFirstGroup: g.index == 0,
 	}
 	if t.attemptTick != 0 {
 		leader.ticksSinceAttempt = g.tickCount - t.attemptTick
-	}
-	if g.index == 0 && g.tickCount >= t.outageMemoryEndTick {
-		leader.rebalanceDelayTicks = firstGroupDelayTicks
 	}
 	assignedCount, hasLearner := len(getAssignment(n.GetTopology(), g.index).GetServers()), false
 	t.candidates = t.candidates[:0]
