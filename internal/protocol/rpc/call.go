@@ -52,6 +52,12 @@ func (c Call[Response]) RunTask(task func()) {
 	})
 }
 
+// RunStep runs a later step of the handler on this goroutine. As in the handler, a panic fails only this call.
+func (c Call[Response]) RunStep(step func()) {
+	defer c.call.recoverPanic()
+	step()
+}
+
 // NewContext returns the context of RunOnWorker, for a task.
 func (c Call[Response]) NewContext() (context.Context, context.CancelFunc) {
 	return c.call.newContext()

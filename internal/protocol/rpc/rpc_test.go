@@ -230,6 +230,16 @@ func TestHandlerPanicFailsOnlyItsCall(t *testing.T) {
 	})
 }
 
+func TestPanicInLaterStepFailsOnlyItsCall(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		testMethod.HandleCall(f.server, func(call rpc.Call[message], _ *message) {
+			call.GetExecutor().Post(func() { call.RunStep(func() { panic("defect") }) })
+		})
+		require.ErrorIs(t, <-f.start(testMethod, 1, 0), errcode.Internal)
+		require.NoError(t, <-f.start(echoMethod, 1, 0))
+	})
+}
+
 func TestSlowCallIsNotTakenForSilence(t *testing.T) {
 	// A delay that begins after the first ping counts as congestion, which adds 16 times 50 ms to the interval.
 	for name, test := range map[string]struct {

@@ -120,6 +120,8 @@ func (s *coldSession) lookUpBlock(file format.FileID, block uint64) {
 	})
 }
 
+func (*coldSession) RunStep(step func()) { step() }
+
 // RunTask uses the session's own goroutine.
 func (*coldSession) RunTask(task func()) { task() }
 

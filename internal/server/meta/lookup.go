@@ -41,14 +41,17 @@ func (s *Server) handleLookup(call rpc.Call[wire.LookupResponse], request *wire.
 	})
 }
 
-// taskRunner runs a function that may block on a goroutine.
-type taskRunner interface{ RunTask(task func()) }
+// stepRunner is the part of rpc.Call that runs the steps of a request.
+type stepRunner interface {
+	RunStep(step func())
+	RunTask(task func())
+}
 
 // pendingLookup is a lookup between its arrival and its result.
 type pendingLookup struct {
 	shard   *shard
 	request *wire.LookupRequest
-	tasks   taskRunner
+	runner  stepRunner
 	done    func(*wire.LookupResponse, error)
 	// isCurrent is set once the local state includes every commit that preceded the request.
 	isCurrent bool
@@ -56,8 +59,8 @@ type pendingLookup struct {
 }
 
 // startLookup does not block, and neither may done.
-func (s *shard) startLookup(request *wire.LookupRequest, tasks taskRunner, done func(*wire.LookupResponse, error)) {
-	if l := (&pendingLookup{shard: s, request: request, tasks: tasks, done: done}); request.AllowStale {
+func (s *shard) startLookup(request *wire.LookupRequest, runner stepRunner, done func(*wire.LookupResponse, error)) {
+	if l := (&pendingLookup{shard: s, request: request, runner: runner, done: done}); request.AllowStale {
 		l.readLocally()
 	} else {
 		s.group.StartRead(l.handleReadIndex)
@@ -69,7 +72,7 @@ func (l *pendingLookup) handleReadIndex(err error) {
 		l.done(nil, err)
 		return
 	}
-	l.readLocally()
+	l.runner.RunStep(l.readLocally)
 }
 
 func (l *pendingLookup) readLocally() {
@@ -79,7 +82,7 @@ func (l *pendingLookup) readLocally() {
 			return
 		}
 	}
-	l.tasks.RunTask(func() {
+	l.runner.RunTask(func() {
 		l.shard.group.Prefetch(func(reader kv.Reader) { l.shard.PrefetchLookup(reader, l.request) })
 		l.finish(l.shard.group.ReadLocal(l.readMap))
 	})
