@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,9 +18,22 @@ import (
 	"github.com/blindfs/blindfs/internal/server/mutation"
 )
 
-// maxInlineApplyBytes is the backlog, of about 50 commits, up to which the executor applies entries itself. A larger one
-// repays the wakeup of the group's goroutine. So a busy executor, whose batches grow, passes the work to other processors.
-const maxInlineApplyBytes = 8 << 10
+const (
+	// maxInlineApplyBytes is the backlog of a group, about 50 commits, up to which the executor applies entries itself.
+	maxInlineApplyBytes = 8 << 10
+	// maxInlineCommandsPerTick is the load of all groups, 25,000 commands a second, up to which it does so. That takes a
+	// quarter of its time. Above it, the groups' goroutines apply in parallel (journal/metadata-rounds.md).
+	maxInlineCommandsPerTick = int64(25_000 * tickInterval / time.Second)
+)
+
+// applyLoad tells whether a node's executor has time to apply entries. It is safe for concurrent use.
+type applyLoad struct {
+	// commandCount counts the commands that have applied since the last tick.
+	commandCount atomic.Int64
+	isHigh       atomic.Bool
+}
+
+func (l *applyLoad) recordTick() { l.isHigh.Store(l.commandCount.Swap(0) > maxInlineCommandsPerTick) }
 
 // InlineApplier is an optional interface of a StateMachine. Apply may then be abandoned at any call of its kv.Writer, and repeated.
 type InlineApplier interface {
@@ -28,7 +42,7 @@ type InlineApplier interface {
 }
 
 // applier applies a group's committed entries and installs its snapshots. The executor applies what it can from memory
-// at once, and the group's goroutine does everything else.
+// at once, unless the load is high, and the group's goroutine does everything else.
 type applier struct {
 	group        *Group
 	stateMachine StateMachine
@@ -53,7 +67,7 @@ func (a *applier) initialize(g *Group) {
 
 // scheduleApply follows a rise of the commit index.
 func (a *applier) scheduleApply() {
-	if g := a.group; a.inlineApplier != nil && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
+	if g := a.group; a.inlineApplier != nil && !g.node.applyLoad.isHigh.Load() && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
 		a.inlineHook.Schedule()
 	} else {
 		a.committed.notify()
@@ -215,6 +229,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isInline bool) error {
 		return err
 	}
 	a.prefetch.commandCount += len(batch.Commands)
+	g.node.applyLoad.commandCount.Add(int64(len(batch.Commands)))
 	if g.index == 0 {
 		g.node.prerequisites.applied.Store(at.getSequence())
 	}

@@ -51,7 +51,10 @@ func (m listMachine) Apply(tx kv.Writer, _ Entry, commands [][]byte, results []a
 	}
 }
 
-func (m listMachine) CanApplyInline([]byte) bool { return m.server.applyGate.Load() == nil }
+func (m listMachine) CanApplyInline([]byte) bool {
+	m.server.inlineCount.Add(1)
+	return m.server.applyGate.Load() == nil
+}
 
 // CountPrerequisites makes every command of group 0 one.
 func (listMachine) CountPrerequisites(reader kv.Reader) uint64 { return uint64(getCount(reader)) }
@@ -84,6 +87,8 @@ func getList(reader kv.Reader) (list []string) {
 type testServer struct {
 	skipsReads    atomic.Bool
 	prefetchCount atomic.Int64
+	// inlineCount counts the commands that the executor has considered applying.
+	inlineCount atomic.Int64
 
 	name      string
 	members   []Member

@@ -37,6 +37,7 @@ type Node struct {
 
 	groups     groupTable
 	rounds     roundScheduler
+	applyLoad  applyLoad
 	membership membership
 	identity   identityState
 	rejoin     rejoinState

@@ -145,6 +145,7 @@ func (r *roundScheduler) tickGroups() {
 		return
 	}
 	r.node.measureHealth()
+	r.node.applyLoad.recordTick()
 	for _, g := range r.node.getGroups() {
 		if g.replica.isHeld.Load() && g.lock() {
 			g.tick()

@@ -96,3 +96,29 @@ func TestEntriesWithMissesApplyOnce(t *testing.T) {
 		c.requireList(c.servers, expected...)
 	})
 }
+
+func TestExecutorAppliesOnlyUnderLightLoad(t *testing.T) {
+	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
+		leader := c.waitForLeader(c.servers, 0)
+		for _, s := range c.servers {
+			s.skipsReads.Store(true)
+		}
+		countInlineCommands := func(commandsPerTick int64) int64 {
+			const batchSize = 25
+			leader.inlineCount.Store(0)
+			for range commandsPerTick / batchSize {
+				for range batchSize {
+					g.ProposeAsync([]byte("command"), func(any, error) {})
+				}
+				time.Sleep(tickInterval * batchSize / time.Duration(commandsPerTick))
+			}
+			return leader.inlineCount.Load()
+		}
+		for _, commandsPerTick := range []int64{2 * maxInlineCommandsPerTick, maxInlineCommandsPerTick / 2} {
+			for range 2 { // The load is that of the last whole tick.
+				countInlineCommands(commandsPerTick)
+			}
+			require.Equal(t, commandsPerTick < maxInlineCommandsPerTick, countInlineCommands(commandsPerTick) > 0, "%d commands per tick", commandsPerTick)
+		}
+	})
+}
