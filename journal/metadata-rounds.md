@@ -21,7 +21,7 @@ The targets were 80 µs, no goroutine that saturates below 80,000 mutations/s, a
 The formats of the log, the database and the messages are unchanged, so no feature level is involved. Entries already held many commits.
 
 Only reasoned about: a typed cache of decoded files and pages that commits change in place. Every other reader of the store, snapshots included, would have to see through it, and
-it would save only the copies, which are a fifth of applying. The rest is misses of the CPU's caches: three keys, and a slot, a record and a value for each.
+it would save only the copies, which are about a quarter of applying. Much of the rest is misses of the CPU's caches: three keys, and a slot, a record and a value for each.
 
 ## Measurements
 
