@@ -46,7 +46,8 @@ throwaway binary, and cells list its two runs. The first run of the first row lo
 | Not raw | 1.94 / 1.87 | 3,233 / 2,996 | 101 / 98 |
 | Raw | 2.14 / 2.04 | 2,715 / 2,547 | 70 / 70 |
 
-I kept one executor per three processors, which gives `dev up` 2 and 1. No other option beat the noise by enough to pay for its code.
+No option beat the noise by enough to pay for its code. I lowered the default to one executor per three processors for the 5% of metadata CPU time, and took that back: without
+clients and storage competing for CPUs, metadata servers commit 55,000/s with 3 executors and 39,700 with 2 (single runs). So the default is one per two processors.
 
 **Wrong guess: the runtime's monitor thread.** `sysmon` was 10-12% of the servers' profiles on a busy machine, and made 51-74% of the context switches of a lone write. It polls every 20 µs
 after it has taken a processor from a system call. The raw wait stops that, but a goroutine that the executor has readied then stays on the held processor, and a thief
@@ -61,3 +62,10 @@ generated code without reflection, but still allocates the call, the request and
 A metadata server's resident memory grew sixfold in a few minutes. Heap profiles show no leak: the database's caches and the Raft log in memory fill to about 500 MiB, and `GOGC=400`
 multiplies that by five. A fixed allowance for garbage would halve the memory, but double the collections, so the policy stays. The soft limit had left out the default cache
 of 512 MiB, and now includes it.
+
+At 5,000 offered mutations/s from 512 clients on a busy machine, resident MiB (the run was stopped after 12 of 20 minutes):
+
+| Minute | 1 | 3 | 6 | 9 | 12 | Soft limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Metadata server | 971 | 1,720 | 2,666 | 2,694 | 2,734 | 6,144 |
+| Storage server | 328 | 394 | 361 | 399 | 389 | 1,536 |

@@ -29,7 +29,7 @@ const (
 )
 
 // GetDefaultCount returns how many executors a server should run. They leave processors to the workers and the garbage collector.
-func GetDefaultCount() int { return min(max(runtime.GOMAXPROCS(0)/3, 1), maxDefaultCount) }
+func GetDefaultCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxDefaultCount) }
 
 // Executor is one goroutine with its queues. Its methods are safe for concurrent use, unless they say otherwise.
 type Executor struct {
