@@ -7,6 +7,24 @@ sockets and scheduling took over half, the index and the change feeds a fifth, t
 
 All figures are from 32-vCPU AMD EPYC virtual machines with ext4 on a virtio disk. "Quiet" means that nothing else ran.
 
+## Result
+
+**The goal of 150 µs was missed.** On a quiet machine the storage servers took 305 µs per mutation at 19,000/s, and 275 µs in later runs of 4 s at 24,000/s. Neither is the steady state: both had little compaction,
+and I have no quiet run of the final code. The profile of the first:
+
+| Part | Share |
+| --- | --- |
+| Encrypting and writing to sockets | 26% |
+| Reading, decrypting, decoding and authorizing requests, and reading responses | 20% |
+| Puts: the copy into the log 6%, SHA-256 of forwarded puts 4%, forwarding 3.5% | 16% |
+| The log's writes and syncs | 10% |
+| The index: feeds, deletions and completed puts | 10% |
+| Gets | 6% |
+
+So the limit is the cost of each message: over half is sockets and TLS, and a mutation needs about 2.3 exchanges with its client, which no batching can merge. When compaction ran, it and Pebble added 15 to 25% of the profile.
+Not built: a faster MAC than SHA-256 for forwarded puts, and a list of each segment's live records, so that compaction need not read the dead ones. I estimate 4% and 2%.
+Two changes are unmeasured: forwards still wait up to 1 ms for others while their connection is busy, and each server shifts its rounds of compaction by a random time when a heavy load begins.
+
 ## Puts and gets on executors
 
 A put runs on its connection's [executor](executors.md): it is verified, copied into the log's batch and forwarded there. The batch is submitted at the end of the turn, and its
