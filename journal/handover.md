@@ -21,6 +21,7 @@ A CPU quota and a partition from the clients show only on a leader, so the serve
 ## What failed
 
 - Spacing all attempts by 1 s broke the handover from a hung disk to one with syncs of 1.1 s: new entries came between the attempts, and the successor never had the last one.
+- The leader at first judged a long outage by its own time without a leader. An isolated server that returned then got the cluster group 5 s late, so each replica reports its own.
 - With a threshold of 15 ms the handover took 1.4 s. The likely cause is that every second tick fell into the time in which the process ran, which halves the mean. It is 12 ms.
 
 ## Measured
@@ -47,3 +48,9 @@ clients' own handshakes were about as slow as the servers'. The clients opened n
 | The same, with only a quarter of the threads computing each half of the handshakes | 0.34 and 0.20 s |
 
 That limit was not kept. It prevented no election, and in one run 2 of 15,000 connections failed for a reason that I did not find.
+
+## The shared log through failovers
+
+2,000 clients appended 1,000 times a second on loopback, while the metadata servers were paused in turn, nine times for 2 s. The longest append took 1.3 s, in one run. Packet loss,
+which [collapsed the log before](scale.md#the-logs-collapse), was not tried, and the combiners are unchanged. From reading, a combiner that only keeps its ID would not suffice: its replay
+filter refuses the copies of the lost batch, which under load are most of those waiting.
