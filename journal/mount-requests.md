@@ -21,7 +21,7 @@ Unless a row says quiet, the machine had 32 vCPUs and a load average of 50 to 10
 The first two rows and most of the last come from the hold in the creation (`Create.is_held`, feature level 3). The others come from predictions: the request that an `open` sends anyway also holds
 the next files of the listed page. It needs no task, and works without leases. The second column had `--debug` and the idle holds below, and was not measured again without them.
 
-**A wrong decision.** Commit 97466e99 kept closed and predicted holds for 4 s, up to 2,048. I reasoned that this only delays a reclamation by 4 s. But a silent mount's holds last 24 hours. A tester read 3 of 60 files,
+**A wrong decision.** Commit 97466e99 kept closed and predicted holds for 4 s, up to 2,048. I reasoned that this only delays a reclamation by 4 s. But a silent mount's holds last 24 hours. A model testing the mount read 3 of 60 files,
 suspended the mount 1 s later, removed the directory, and got `ENOSPC` in an empty volume. No server can tell that a hold was unused, so any hold that saves an `open` its request must be retained.
 Now every unused hold ends at the next release, within 0.5 s, as that of a closed file always did. The predictions follow the rate of opens, so that slow programs waste few.
 
@@ -65,6 +65,23 @@ machine showed no difference in time, and a quarter less CPU time. It is not set
 | Half the round trips without leases | Not reached. The rest are the path's, which [cannot be joined safely](path-lookups.md). |
 
 The kernel serializes the appends of one mount, so four mounts give a combiner batches of two, and each append waits for two commits. A short wait for the clients of the last batch might nearly halve that. It is untried.
+
+## Workloads of applications
+
+`mountbench` gained `mailboxes`, `databases` and `documents`. Their mixes and sizes are guesses, and were not compared with traces of Dovecot or SQLite. These are three runs of 2 s on the quiet machine, with
+4 mounts, leases and a tree of 402 files, with the idle holds and before this round's changes to the servers. Every result was right.
+
+| Work | blindfs |
+| --- | --- |
+| Mailbox operations/s, 16 jobs | 2,758-2,924 |
+| Database transactions/s, 16 jobs | 1,015-1,151 |
+| Document saves/s, 32 jobs | 485-609 |
+| Appends/s to one log | 625-676 |
+| Sequential write, MiB/s | 50-100 |
+| `git clone`; `grep -r`; `git status`, first; `rm -r`, ms | 3,731-4,476; 480-513; 179-259; 1,769-2,257 |
+
+CephFS exceeded the time limit of the same runs and gave no figure, so no ratio to it was measured. A durable write still takes a put and a commit, 2 to 3 ms here, and a lone program waits for each. That limits
+the first five rows and `git clone`.
 
 ## A refused creation that existed
 

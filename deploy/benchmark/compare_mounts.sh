@@ -8,7 +8,7 @@
 # PEER_NAME           name of a running file system to compare with, such as CephFS (default: none)
 # PEER_MOUNT_COMMAND  mounts it for all users, in the foreground, on the path that is appended: ceph-fuse -f
 # PEER_ADDRESSES      its servers' loopback addresses, separated by commas
-# RUN_COUNT, DURATION runs of each system (3), and length of each of W1-W3 and W5-W7 (1s)
+# RUN_COUNT, DURATION runs of each system (3), and length of each timed workload (1s)
 set -euo pipefail
 
 output_directory=$(realpath -m "${1:?usage: compare_mounts.sh OUTPUT_DIRECTORY}")
