@@ -100,3 +100,8 @@ A model that had not written the design listed 22 breaks of its first version.
 - My first sketch of the renewal carried a Merkle proof of the writer's membership, until I saw that sealing the previous key already needs that key.
 
 The figures are in [members.md](../docs/members.md#scale). The setup created 150 volumes a second with stored heads, and created and granted 300 without. I did not profile either.
+
+## An interrupted `group sync`
+
+A tester interrupted one: the joiners were in the group, but lacked the keys of its walled volumes, and a repetition planned nothing. The plan now asks for each listed device whether it lacks a
+key, and adds such a person again. That costs a request per device and group in every run, each of which walks the group's volumes. It has not been timed at the firm's size.

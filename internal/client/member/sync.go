@@ -115,7 +115,34 @@ func (m *Manager) planGroupChange(ctx context.Context, group string, listed map[
 	if !change.IsNew && len(change.Added)+len(change.Removed) > 0 && !slices.ContainsFunc(devices, isOwnAdministrator) {
 		return change, errcode.New(errcode.PermissionDenied, "this device does not administer group %q", group)
 	}
+	if slices.ContainsFunc(devices, isOwnAdministrator) {
+		kept := slices.DeleteFunc(devices, func(d keyring.Device) bool { _, isListed := listed[d.MemberName]; return !isListed || d.IsDisabled })
+		names, err := m.listNamesWithoutGrants(ctx, group, kept)
+		change.Added = slices.Compact(slices.Sorted(slices.Values(append(change.Added, names...))))
+		return change, err
+	}
 	return change, nil
+}
+
+// listNamesWithoutGrants returns the names of those devices of a group that lack the key of one of its expanded volumes,
+// as after an interrupted AddToGroup.
+func (m *Manager) listNamesWithoutGrants(ctx context.Context, group string, devices []keyring.Device) (names []string, err error) {
+	known, err := m.client.FetchGroup(ctx, getKeyringName(group))
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	groupKey := known.Key()
+	err = session.RunWithConcurrency(ctx, maxConcurrentKeyrings, devices, func(ctx context.Context, device keyring.Device) error {
+		page, err := session.CallCluster(ctx, m.client, wire.ListMissingGrants, &wire.ListMissingGrantsRequest{DeviceKey: device.Key[:], GroupKey: groupKey[:]})
+		if len(page.GetVolumes()) > 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			names = append(names, device.MemberName)
+		}
+		return err
+	})
+	return names, err
 }
 
 // ApplySync makes the changes of PlanSync. It goes on after a failure, so that one group keeps nobody in another.

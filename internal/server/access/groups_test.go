@@ -191,6 +191,28 @@ func TestWallOutlastsLaterGrants(t *testing.T) {
 	})
 }
 
+// A walled administrator can add a person, but has no key to share.
+func TestRepeatedSyncSharesMissingKeys(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		require.NoError(f, f.administrator.AddToGroup(ctx, groupName, []string{"bob"}, true))
+		_, err := f.administrator.Deny(ctx, volumeName, "bob")
+		require.NoError(f, err)
+		carol := f.enrolPerson("carol")
+		require.ErrorContains(f, f.bob.AddToGroup(ctx, groupName, []string{"carol"}, false), "lack the key")
+
+		rows := []member.Membership{{Line: 2, Person: "alice", Group: groupName}, {Line: 3, Person: "bob", Group: groupName}, {Line: 4, Person: "carol", Group: groupName}}
+		changes, _, err := f.administrator.PlanSync(ctx, rows, member.SyncOptions{})
+		require.NoError(f, err)
+		require.Equal(f, []member.GroupChange{{Group: groupName, Added: []string{"carol"}}}, changes)
+		require.NoError(f, f.administrator.ApplySync(ctx, changes))
+		f.requireShared(f.alice, carol)
+		changes, _, err = f.administrator.PlanSync(ctx, rows, member.SyncOptions{})
+		require.NoError(f, err)
+		require.Empty(f, changes)
+	})
+}
+
 func TestGroupRoleIsEnforcedAndRevoked(t *testing.T) {
 	runWithFirm(t, func(f *firm) {
 		ctx, volume := f.Context(), openVolume(f.T, f.alice)
