@@ -2,7 +2,7 @@
 
 ## Problem
 
-The clients of `mixed` took as much CPU time as the metadata and storage servers' hot paths: 440 µs per mutation in the third release, reads included, where a program
+The clients of `mixed` took more CPU time than either kind of server: 440 µs per mutation in the third release, reads included, where a program
 that sends the same messages and does nothing else takes 102 to 118. The target was 170. **It is missed**: see [the result](#result).
 
 A mutation with its half of a read makes 4 calls. It allocated 48 kB in 195 objects. System calls were 20% of the profile, allocation and collection 16%, and no
@@ -37,7 +37,33 @@ past the end of a file wait for storage servers.
 
 ## Result
 
-First group, 3 alternating runs of 7 s on 32 idle vCPUs, with a CPU profile: 617 / 566 / 587 µs before, and 516 / 476 / 410 after.
+32 idle vCPUs of an AMD EPYC guest, 3 alternating runs, `mixed` with 512 clients and 1 GiB. The runs are short, so they include the first touches of the heap and of the
+clients' caches. On this guest the client before the changes takes about 560 µs, not 440.
+
+| Client CPU µs per mutation | Before | After |
+| --- | --- | --- |
+| First group, each build with its own servers, 6 s after 5 s, with a CPU profile | 617 / 566 / 587 | 516 / 476 / 410 |
+| Both groups, against the same later servers, 5 s after 9 s | 555 / 558 / 549 | 488 / 498 / 462 |
+| Of that, user time | 403 / 414 / 408 | 339 / 332 / 324 |
+
+So the gain is 12 to 19%, and **the second group has no gain that these runs can show**. Allocation fell to about 14 kB in 125 objects, counted with 64 clients.
+
+The other figures of the second comparison are from runs of 2 s:
+
+| | Operations/s before | After | Client CPU µs before | After |
+| --- | --- | --- | --- | --- |
+| `mixed` (6 s) | 18,022 / 20,054 / 21,382 | 19,499 / 17,298 / 21,965 | | |
+| `small-write`, 1 client | 441 / 471 / 382 | 361 / 458 / 426 | 542 / 487 / 600 | 580 / 436 / 491 |
+| `random-read`, 64 | 41,458 / 37,969 / 42,457 | 43,115 / 42,188 / 42,861 | 309 / 327 / 309 | 245 / 254 / 251 |
+| `shared-log`, 256 | 14,770 / 16,817 / 17,907 | 17,930 / 20,570 / 17,584 | 199 / 170 / 168 | 159 / 142 / 160 |
+| `sequential-read`, 4 | 896 / 862 / 951 | 987 / 1,092 / 989 | 2,709 / 2,979 / 2,712 | 2,470 / 2,333 / 2,627 |
+| `sequential-write`, 4 | 276 / 268 / 262 | 256 / 320 / 233 | 7,377 / 6,173 / 6,712 | 6,580 / 5,341 / 6,560 |
+
+Neither the rate of `mixed` nor a lone write has changed beyond the noise. The client has about a tenth of a lone write's CPU time.
+
+**What limits it.** System time alone is 140 to 165 µs, most of the target: each of the 4 calls writes to a loopback socket, which runs the receiver's TCP code and wakes its
+thread. In the last profile, TLS and the poller's wrappers have 10%, goroutine switches 9%, maps 7.5%, allocation and collection 6.5%, and sealing and receipts 5%. The rest is in
+hundreds of functions below 1% each. I infer that those run with cold instruction and data caches, because fewer threads make them cheaper; I read no hardware counters.
 
 ## Not kept
 
@@ -51,10 +77,10 @@ Only reasoned about:
 - **The caller reads its own response.** That saves one goroutine switch per call, about 6%. But an idle connection needs a reader to notice that its server has
   restarted, or the next mutation has an unknown outcome. Taking the socket from that reader costs the wakeup that it saves.
 - **Skipping the read that returns `EAGAIN`** loses a `FIN` that arrives with the last response, because Go's poller does not report `EPOLLRDHUP`.
-- **Reusing the calls' state machines** saves 3.5 of the remaining 11 kB. A status event can follow a call's result, so each would need a reference count.
+- **Reusing the calls' state machines** saves 3.5 of the remaining 14 kB. A status event can follow a call's result, so each would need a reference count.
 - **Fewer calls.** The gets are those of the first and last block, which I4 requires, and a read needs its lookup. Only chained commits remove a call, and they are not built.
 
 ## Wrong guesses
 
-- I expected the shares to add up. The first group removed code with 25% of the samples, and gained 19%: some of the misses moved to the next code that touches the same memory.
+- I expected the shares to add up. The first group removed code with 25% of the samples, and gained 19% at most. Some of the misses probably moved to the next code that touches the same memory.
 - On a machine with a load of 130, the first group showed no gain at all, in time or in the share of system calls.
