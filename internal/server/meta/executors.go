@@ -1,23 +1,16 @@
 package meta
 
 import (
-	"runtime"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
-const (
-	// processorsPerExecutor leaves the other processors to applying. One executor serves about 30,000 requests of clients a second.
-	processorsPerExecutor = 2
-	maxExecutorCount      = 16
-)
-
 // startExecutors also creates the RPC server. The first executor runs Raft, applies commits and has the connections of the
 // metadata servers. The others, if there are any, share the remaining connections.
 func (s *Server) startExecutors() {
-	for range min(max(runtime.GOMAXPROCS(0)/processorsPerExecutor, 1), maxExecutorCount) {
+	for range executor.GetDefaultCount() {
 		s.executors = append(s.executors, executor.New())
 	}
 	s.pool.SetExecutor(s.executors[0])
