@@ -58,6 +58,7 @@ It also refused 5 of 45 sequential writers, whose next call took the lock before
 
 A write that ends within a call's applied bytes simply follows that call, so it needs no wait. After such an overwrite, a third write beyond the call's end waits only if the request was nearly full.
 Otherwise each overwritten page of a database would delay writes to all later pages. So two ordered writes can still fall between the parts of one vectored call, though neither mixes with it.
+The barrier first started only after a call had been idle for 25 ms. A reader saw that a stream of large writes is never idle, so the waiter's own time now counts too.
 A vectored append below 992 KiB per request is not refused, because that limit would have to fall to a third, or to 256 bytes. Beside another client's append it returns a true short count.
 
 ## Wrong guesses

@@ -62,8 +62,8 @@ type writeSpan struct {
 	isSplit bool
 	// replyTime is zero while a request is in progress.
 	replyTime time.Time
-	// barrierTime is zero until a write has started a barrier for the span.
-	barrierTime time.Time
+	// arrivalTime is that of the last request, and barrierTime is zero until that has started a barrier.
+	arrivalTime, barrierTime time.Time
 	// isOverwritten is set once a write has stopped waiting for the span.
 	isOverwritten bool
 }
@@ -101,11 +101,11 @@ type writeOrder struct {
 // or the error of ctx.
 //
 // startBarrier must request the inode's exclusive lock in the background, and call removeIdleSpans while that is held. Later
-// calls queue behind it, so they are not taken for the rest of an overwritten span.
+// calls queue behind it, so they cannot prolong the wait, and are not taken for the rest of an overwritten span.
 func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced bool, startBarrier func()) (*writeSpan, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, appliedEnd: request.start, isSplit: request.mayContinue}
+	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, appliedEnd: request.start, isSplit: request.mayContinue, arrivalTime: time.Now()}
 	if previous := o.takeIdleSpan(request.writer.threadID); previous != nil && !isTraced && previous.writer == request.writer && previous.end == request.start {
 		if previous.isOverwritten {
 			return nil, errOverwritten
@@ -124,7 +124,7 @@ func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced
 			own.end, own.mayContinue, own.isLarge, own.sequence = request.end, request.mayContinue, request.isLarge, o.requestCount
 			return own, nil
 		}
-		if err := o.waitForSpan(ctx, o.spans[index], startBarrier); err != nil {
+		if err := o.waitForSpan(ctx, own, o.spans[index], startBarrier); err != nil {
 			o.removeSpans(func(span *writeSpan) bool { return span == own })
 			return nil, err
 		}
@@ -132,16 +132,17 @@ func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced
 }
 
 // waitForSpan releases o.mutex until any request has ended, or marks span as overwritten.
-func (o *writeOrder) waitForSpan(ctx context.Context, span *writeSpan, startBarrier func()) error {
+func (o *writeOrder) waitForSpan(ctx context.Context, waiter, span *writeSpan, startBarrier func()) error {
 	var timeout <-chan time.Time
 	if !span.replyTime.IsZero() {
-		remainingTime := barrierDelay - time.Since(span.replyTime)
+		idleTime := time.Since(span.replyTime)
+		remainingTime := barrierDelay - max(idleTime, time.Since(waiter.arrivalTime))
 		if remainingTime <= 0 {
-			if span.barrierTime.IsZero() {
-				span.barrierTime = time.Now()
+			if waiter.barrierTime.IsZero() {
+				waiter.barrierTime = time.Now()
 				startBarrier()
 			}
-			remainingTime = nextRequestTimeout - time.Since(span.barrierTime)
+			remainingTime = nextRequestTimeout - min(idleTime, time.Since(waiter.barrierTime))
 		}
 		if span.isOverwritten = remainingTime <= 0; span.isOverwritten {
 			return nil
