@@ -197,9 +197,9 @@ func TestWritesUseNoStaleName(t *testing.T) {
 	})
 }
 
+// It is not parallel: another test's child could inherit the failed file, and keep it open past the mount's end.
 func TestRenamePublishesOnlyCompleteFiles(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	root := newFixture(t, "--write-back")
 	root.runCase("buffered writes are committed", func(f *fixture) {
 		require.NoError(f, os.Mkdir(f.onB("staging"), 0o755))
