@@ -41,7 +41,12 @@ func (v *Volume) GetFreeQuotaBlocks(ctx context.Context) (uint64, error) {
 
 // GetClusterCapacity is GetCapacity without regard to the quota.
 func (v *Volume) GetClusterCapacity(ctx context.Context) (Capacity, error) {
-	usage, err := session.CallCluster(ctx, v.opened.Client, wire.GetCapacity, &wire.Empty{})
+	return v.client.GetClusterCapacity(ctx)
+}
+
+// GetClusterCapacity involves every server of the cluster, so frequent callers cache its result.
+func (c *Client) GetClusterCapacity(ctx context.Context) (Capacity, error) {
+	usage, err := session.CallCluster(ctx, c.Client, wire.GetCapacity, &wire.Empty{})
 	if err != nil {
 		return Capacity{}, err
 	}

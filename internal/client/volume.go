@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Volume is an open volume: its directory tree, and the contents and locks of its files.
@@ -74,6 +75,12 @@ func (v *Volume) EnableReadLeases(clock readlease.Clock) { v.leases.Enable(clock
 
 // EnableLeasePins allows PinLease, as EnableReadLeases does, but lets no read go without a request.
 func (v *Volume) EnableLeasePins(clock readlease.Clock) { v.leases.EnablePins(clock) }
+
+// ReleaseReadLeases ends the leases in the background, for a volume that is no longer used while its client stays open.
+func (v *Volume) ReleaseReadLeases() { v.leases.Close() }
+
+// GetID returns the ID of the volume.
+func (v *Volume) GetID() format.VolumeID { return v.opened.ID }
 
 // TrimCaches frees all but the most used blocks, files and leases, for a client that has become idle.
 func (v *Volume) TrimCaches() {

@@ -72,6 +72,8 @@ func (e *entry) acceptsFacts() bool { return e.pin == nil || !e.pin.isEnding }
 type Cache struct {
 	volume *session.Volume
 	holder *wire.LeaseHolder
+	// closing is closed by Close.
+	closing chan struct{}
 
 	mutex sync.Mutex
 	// clock is nil until Enable or EnablePins.
@@ -95,6 +97,7 @@ func New(volume *session.Volume) *Cache {
 	c := &Cache{
 		volume:       volume,
 		holder:       &wire.LeaseHolder{Volume: uint64(volume.ID), Id: session.NewNonce() | 1},
+		closing:      make(chan struct{}),
 		changeCounts: map[Object]int{},
 		queuedCounts: map[Object]int{},
 		shards:       map[uint32]*shard{},
@@ -120,10 +123,16 @@ func (c *Cache) EnablePins(clock Clock) {
 	c.clock = clock
 	c.mutex.Unlock()
 	c.volume.Client.StartTask(func(ctx context.Context) {
-		<-ctx.Done()
+		select {
+		case <-ctx.Done():
+		case <-c.closing:
+		}
 		c.close(context.WithoutCancel(ctx))
 	})
 }
+
+// Close releases the leases in the background, before the client is closed. It is called at most once.
+func (c *Cache) Close() { close(c.closing) }
 
 // close tells the shards that no change needs to wait for this holder.
 func (c *Cache) close(ctx context.Context) {

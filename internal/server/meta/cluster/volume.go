@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -305,7 +306,7 @@ func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request 
 			scanPrefix(reader, prefix, []byte(after+"\x00"), func(name, _ []byte) bool { return addVolume(string(name)) })
 			return nil
 		}
-		if err := checkOwnPerson(reader, peer, getPersonName(reader, deviceKey)); len(request.DeviceKey) > 0 && err != nil {
+		if err := checkOwnPerson(reader, peer, getPersonName(reader, deviceKey)); err != nil && !bytes.Equal(deviceKey, decodePrincipal(peer.Name)) {
 			return err
 		}
 		visitRoleNames(reader, append(listGroupKeys(listDeviceGroups(reader, deviceKey)), deviceKey), after, acceptAnyRole, addVolume)
