@@ -47,7 +47,7 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 		})()
 		isRetired := c.serveTerm(ctx, termContext, first)
 		if held.stop(false); !isRetired {
-			held.sendUpdate(ctx, true)
+			held.release(ctx)
 		}
 		if c.hasDraft {
 			c.operation.AbortInBackground()
@@ -63,7 +63,7 @@ func (f *file) startCombiner(held *lease, op *session.Operation, first *wire.Gra
 
 // requestDrain asks the leader to end the term of a closing client. A release would waste the copies that are sealed for it.
 func (c *combiner) requestDrain(ctx context.Context) (isAccepted bool) {
-	return c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true})
+	return c.lease.sendRequest(ctx, &wire.LeaseRequest{Drain: true}) != nil
 }
 
 // serveTerm reports whether the leader ended the term. It returns no error: the operations go back to their
@@ -83,7 +83,9 @@ func (c *combiner) serveTerm(ctx, termContext context.Context, grant *wire.Grant
 		f.combinerID.Store(c.lease.combinerID)
 		if grant.Lease == 0 {
 			request := &wire.AwaitBatchRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], CombinerId: c.lease.combinerID, LastLease: c.lease.getID()}
+			c.lease.setAwaitingBatch(true)
 			reply, err := session.Call(termContext, client, f.Shard, wire.AwaitBatch, request)
+			c.lease.setAwaitingBatch(false)
 			if grant = reply.GetNext(); grant == nil {
 				return err == nil
 			}

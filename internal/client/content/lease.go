@@ -40,6 +40,8 @@ type lease struct {
 	mutex      sync.Mutex
 	id         uint64
 	progressAt time.Time
+	// isAwaitingBatch is set during a combiner's AwaitBatch call. A reply that no grant is on its way then counts as progress.
+	isAwaitingBatch bool
 	// roundTrip is the duration of the newest answered renewal, which was sent at renewedAt.
 	roundTrip time.Duration
 	renewedAt time.Time
@@ -81,6 +83,12 @@ func (l *lease) setID(id uint64) {
 	defer l.mutex.Unlock()
 	l.id, l.progressAt = id, time.Now()
 	l.timer.Reset(leaseRenewalInterval)
+}
+
+func (l *lease) setAwaitingBatch(isAwaiting bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isAwaitingBatch, l.progressAt = isAwaiting, time.Now()
 }
 
 // noteProgress does nothing on a nil lease.
@@ -150,10 +158,13 @@ func (l *lease) renewPeriodically() {
 // renew measures the round trip itself, because the estimate from pings follows an overload only slowly.
 func (l *lease) renew(ctx context.Context) {
 	start := time.Now()
-	isAnswered := l.sendUpdate(ctx, false)
+	reply := l.sendRequest(ctx, &wire.LeaseRequest{})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isAnswered && start.After(l.renewedAt) {
+	if l.isAwaitingBatch && reply.GetIsLost() {
+		l.progressAt = time.Now()
+	}
+	if reply != nil && start.After(l.renewedAt) {
 		l.roundTrip, l.renewedAt = time.Since(start), start
 	}
 }
@@ -183,23 +194,21 @@ func (l *lease) stop(release bool) {
 	l.timer.Stop()
 	l.timer = nil
 	if release {
-		l.file.Volume.Client.StartTask(func(ctx context.Context) { l.sendUpdate(ctx, true) })
+		l.file.Volume.Client.StartTask(func(ctx context.Context) { l.release(ctx) })
 	}
 }
 
-func (l *lease) sendUpdate(ctx context.Context, release bool) (isAnswered bool) {
-	return l.sendRequest(ctx, &wire.LeaseRequest{Release: release})
-}
+func (l *lease) release(ctx context.Context) { l.sendRequest(ctx, &wire.LeaseRequest{Release: true}) }
 
-// sendRequest fills in the request's file, lease and combiner.
-func (l *lease) sendRequest(ctx context.Context, request *wire.LeaseRequest) (isAnswered bool) {
+// sendRequest fills in the request's file, lease and combiner. It returns nil after an error.
+func (l *lease) sendRequest(ctx context.Context, request *wire.LeaseRequest) *wire.LeaseResponse {
 	ctx, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
 	defer cancel()
 	f := l.file
 	request.Volume, request.File, request.Lease, request.CombinerId = uint64(f.Volume.ID), f.ID[:], l.getID(), l.combinerID
-	reply, err := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
+	reply, _ := metaclient.Call(ctx, f.Volume.Client.Meta(), f.Shard, wire.UpdateLease, request)
 	if reply.GetShouldYield() {
 		l.yield(errYielded)
 	}
-	return err == nil
+	return reply
 }

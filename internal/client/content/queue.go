@@ -49,6 +49,9 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 				return result.sealedResult, err
 			}
 			request = t.newSubmission(0)
+		case reply.RecallId != 0 && request.RecallId != nil:
+			request = proto.CloneOf(request)
+			request.RecallId = &reply.RecallId
 		}
 		if reply.InProgress || reply.Grant != nil {
 			cancel()
@@ -80,6 +83,9 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 		Range:       getCoveringRange(t.mutations),
 		Relay:       f.engine.getRelayMode(),
 		RoundTripUs: client.GetRoundTripMicroseconds(),
+	}
+	if client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+		request.RecallId = new(uint64)
 	}
 	request.AttributeVersion = t.mode.version
 	request.ExpectsNoFreeze = t.expectedFreezes != nil && t.expectedFreezes.Count == 0

@@ -21,7 +21,7 @@ func (t *transaction) canYield() bool {
 // yieldLease releases held. It returns nil the first time, because the other writers may have finished by the next attempt.
 func (t *transaction) yieldLease(ctx context.Context, held *lease) error {
 	held.stop(false)
-	held.sendUpdate(ctx, true) // A submission that overtook the release would get the same lease again.
+	held.release(ctx) // A submission that overtook the release would get the same lease again.
 	if t.hasYielded {
 		return errcode.New(errcode.TooLarge, "append of %d bytes to file %v twice kept other writers waiting too long on this link; append it in smaller parts",
 			len(t.mutations[0].data), t.file.ID)

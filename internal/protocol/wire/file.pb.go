@@ -1423,6 +1423,9 @@ type SubmitRequest struct {
 	// The client's LeaseHolder.id. If it is not 0 and the queue is empty, the leader first recalls the read leases of the other
 	// holders, so that they can commit their stores into mappings. It needs feature level 2.
 	LeaseHolderId uint64 `protobuf:"fixed64,12,opt,name=lease_holder_id,json=leaseHolderId,proto3" json:"lease_holder_id,omitempty"`
+	// The recall_id of the response that caused this request, or 0. It needs feature level 3. If it is absent, the leader
+	// cannot tell the answer to a recall from a delayed copy of an earlier request.
+	RecallId      *uint64 `protobuf:"fixed64,13,opt,name=recall_id,json=recallId,proto3,oneof" json:"recall_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1544,13 @@ func (x *SubmitRequest) GetLeaseHolderId() uint64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetRecallId() uint64 {
+	if x != nil && x.RecallId != nil {
+		return *x.RecallId
+	}
+	return 0
+}
+
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -1628,7 +1638,9 @@ type SubmitResponse struct {
 	// If not 0, another append's draft of so many blocks was refused with NoSpace. The operation has left the queue.
 	RefusedBlockCount uint32 `protobuf:"varint,7,opt,name=refused_block_count,json=refusedBlockCount,proto3" json:"refused_block_count,omitempty"`
 	// The state that this draft was based on. It is set once several drafts on it have been refused.
-	RefusedBase   *FileState `protobuf:"bytes,8,opt,name=refused_base,json=refusedBase,proto3" json:"refused_base,omitempty"`
+	RefusedBase *FileState `protobuf:"bytes,8,opt,name=refused_base,json=refusedBase,proto3" json:"refused_base,omitempty"`
+	// If not 0, the file's lease is overdue. It ends once a client submits again with this ID, unless a renewal arrives first.
+	RecallId      uint64 `protobuf:"fixed64,9,opt,name=recall_id,json=recallId,proto3" json:"recall_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1729,13 @@ func (x *SubmitResponse) GetRefusedBase() *FileState {
 		return x.RefusedBase
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetRecallId() uint64 {
+	if x != nil {
+		return x.RecallId
+	}
+	return 0
 }
 
 // Grant is a short lease on a file, for one commit.
@@ -2203,7 +2222,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xd9\x03\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x89\x04\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -2217,14 +2236,17 @@ const file_file_proto_rawDesc = "" +
 	" \x01(\bR\x0fexpectsNoFreeze\x12+\n" +
 	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x12*\n" +
 	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorage\x12&\n" +
-	"\x0flease_holder_id\x18\f \x01(\x06R\rleaseHolderIdJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\x0flease_holder_id\x18\f \x01(\x06R\rleaseHolderId\x12 \n" +
+	"\trecall_id\x18\r \x01(\x06H\x00R\brecallId\x88\x01\x01B\f\n" +
+	"\n" +
+	"_recall_idJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12)\n" +
 	"\x10sealed_operation\x18\x02 \x01(\fR\x0fsealedOperation\x12\x1f\n" +
 	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
 	"combinerId\x12\x1f\n" +
 	"\vcopy_number\x18\x04 \x01(\rR\n" +
-	"copyNumber\"\xd4\x02\n" +
+	"copyNumber\"\xf1\x02\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
@@ -2236,7 +2258,8 @@ const file_file_proto_rawDesc = "" +
 	"\vprobe_block\x18\x06 \x01(\v2\x13.blindfs.BlockRangeR\n" +
 	"probeBlock\x12.\n" +
 	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\x125\n" +
-	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\"\xde\x01\n" +
+	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\x12\x1b\n" +
+	"\trecall_id\x18\t \x01(\x06R\brecallId\"\xde\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +
@@ -2365,6 +2388,7 @@ func file_file_proto_init() {
 	}
 	file_common_proto_init()
 	file_read_lease_proto_init()
+	file_file_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1198,6 +1198,12 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.RecallId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RecallId))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.LeaseHolderId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaseHolderId))
@@ -1376,6 +1382,12 @@ func (m *SubmitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecallId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecallId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.RefusedBase != nil {
 		size, err := m.RefusedBase.MarshalToSizedBufferVT(dAtA[:i])
@@ -2262,6 +2274,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.LeaseHolderId != 0 {
 		n += 9
 	}
+	if m.RecallId != nil {
+		n += 9
+	}
 	if m.AttributeVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttributeVersion))
 	}
@@ -2326,6 +2341,9 @@ func (m *SubmitResponse) SizeVT() (n int) {
 	if m.RefusedBase != nil {
 		l = m.RefusedBase.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecallId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5491,6 +5509,17 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaseHolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RecallId = &v
 		case 26:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AttributeVersion", wireType)
@@ -5916,6 +5945,16 @@ func (m *SubmitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallId", wireType)
+			}
+			m.RecallId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecallId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

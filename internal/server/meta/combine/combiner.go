@@ -41,7 +41,9 @@ type combiner struct {
 	// isDraining is set once the term is to end. The combiner then applies only what it was already announced to.
 	isDraining         bool
 	termStart, termEnd time.Time
-	batchByteLimit     int64
+	// contactTime is when its last request arrived. It sends renewals while it waits for a batch too.
+	contactTime    time.Time
+	batchByteLimit int64
 	// idleTimer retires the combiner if the queue is empty then.
 	idleTimer *time.Timer
 }
@@ -100,7 +102,7 @@ func (q *queue) endCandidacy(hasCommitted bool) {
 	elected := &combiner{
 		id: candidate.request.CandidateId, session: candidate.getSlot().session, roundTrip: candidate.getRoundTrip(),
 		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]bool{}},
-		termStart:     time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes,
+		contactTime:   time.Now(), termStart: time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes,
 	}
 	elected.idleTimer = time.AfterFunc(progressInterval, func() {
 		q.tryUpdate(func(q *queue) {
@@ -147,6 +149,7 @@ func (q *queue) isCombinerDrained() bool {
 // recordCommit adapts the term and the batch size to a lease that the combiner has committed.
 func (c *combiner) recordCommit(committed *lease) {
 	c.credit = min(c.credit+announcementCreditFactor*len(committed.batch), maxAnnouncementCredit)
+	c.contactTime = time.Now()
 	c.idleTimer.Reset(progressInterval)
 	var batchBytes int64
 	for _, e := range committed.batch {

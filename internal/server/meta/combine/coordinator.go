@@ -35,7 +35,8 @@
 // continues, until 5 s after its blocks last moved, only while a grant is arriving, or while it works with storage
 // servers that answer. If those do not, it releases the lease, and its client stays out of the queue until that
 // attempt ends. For the next 10 s, clients probe the storage servers before they get a lease on that file. A new
-// key epoch ends no lease: the holder seals the same draft again.
+// key epoch ends no lease: the holder seals the same draft again. The combiner also sends renewals while it waits for
+// another client's lease, so one recall detects the failure of both.
 //
 // A batch applies its truncates first, so none of its operations sees a longer file than the quota allows. A batch
 // that exceeds the quota is split into smaller ones, and from 32 operations down each runs alone. If an append then
@@ -312,6 +313,7 @@ func (c *Coordinator) AwaitBatch(call Call[wire.AwaitBatchResponse], request *wi
 			q.endLease(held, leaseDeclined)
 		}
 		if next = q.getNextGrant(request.CombinerId, request.LastLease); next != nil && next.Lease == 0 {
+			q.combiner.contactTime = time.Now()
 			q.combiner.idleTimer.Reset(idleTimeout)
 			q.setBatchWaiter(call, request)
 			isWaiting = true
@@ -334,6 +336,7 @@ func (c *Coordinator) UpdateLease(request *wire.LeaseRequest) (*wire.LeaseRespon
 			q.requireProbes()
 		}
 		if q.hasCombiner(request.CombinerId) {
+			q.combiner.contactTime = time.Now()
 			if q.combiner.isDraining = q.combiner.isDraining || request.Drain; request.Release {
 				q.retireCombiner()
 			}

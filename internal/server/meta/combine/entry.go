@@ -29,8 +29,8 @@ type entry struct {
 	waiters []waiter
 	// isArriving is set until the Submit call that is adding the entry has joined waiters.
 	isArriving bool
-	// recallNumber is that of the recall that ended the last Submit call, or 0.
-	recallNumber uint64
+	// recallID is that of the recall that ended the last Submit call, or 0.
+	recallID uint64
 
 	isAnswered bool
 	response   *wire.SubmitResponse

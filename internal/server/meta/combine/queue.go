@@ -67,9 +67,10 @@ type queue struct {
 	// batchWaiter is the combiner's AwaitBatch call, or nil.
 	batchWaiter *batchWaiter
 
-	// isLeaseOverdue is set during a recall, which ends the waiting Submit calls. recallCount numbers the recalls.
+	// isLeaseOverdue is set during a recall, which ends the waiting Submit calls. The last one began at recalledAt.
 	isLeaseOverdue bool
-	recallCount    uint64
+	recallID       uint64
+	recalledAt     time.Time
 	// recallTimer is not nil from a recall until a client has submitted again.
 	recallTimer *time.Timer
 	// expiredLease is the last lease that expired with at least longQueueLength entries, at expiredAt.

@@ -54,7 +54,7 @@ func TestExpiryExtendsOnlyTheLeasesOfALongQueue(t *testing.T) {
 			}
 			expired := q.startLease(nil)
 			q.recallWaiters()
-			last.recallNumber = q.recallCount
+			last.recallID = q.recallID
 			q.observeSubmission(last)
 			require.Empty(t, q.entries)
 			require.Equal(t, LeaseTimeout, q.getLeaseTimeout(), "the holder may have crashed")

@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -34,9 +35,9 @@ func (q *queue) recallWaiters() {
 		return
 	}
 	q.isLeaseOverdue = true
-	q.recallCount++
+	q.recallID, q.recalledAt = rand.Uint64()|1, time.Now()
 	for _, e := range q.entries {
-		q.endWaits(e, len(e.waiters), q.recallCount)
+		q.endWaits(e, len(e.waiters), q.recallID)
 	}
 	q.stopRecallTimer()
 	var timer *time.Timer
@@ -60,16 +61,32 @@ func (q *queue) recallWaiters() {
 func (q *queue) observeSubmission(submitted *entry) {
 	if !q.isLeaseOverdue {
 		q.stopRecallTimer()
-	} else if old := q.entries[submitted.getSlot()]; old != nil && old.recallNumber == q.recallCount {
+	} else if q.isRecallAnswer(submitted) {
 		if len(q.entries) >= longQueueLength {
 			q.expiredLease, q.expiredAt = q.lease, time.Now()
 		}
-		// The copies stay valid if another client than the combiner has stopped.
-		if c, owner := q.combiner, q.lease.owner; c != nil && (owner == nil || owner.getSlot().session == c.session) {
+		if q.hasCombinerStopped() {
 			q.retireCombiner()
 		}
 		q.dropEntries(nil)
 	}
+}
+
+// isRecallAnswer reports whether submitted was sent after its client had received the current recall. A client sends
+// copies of a slow request, and one of those can arrive at any time.
+func (q *queue) isRecallAnswer(submitted *entry) bool {
+	if id := submitted.request.RecallId; id != nil {
+		return *id == q.recallID
+	}
+	old := q.entries[submitted.getSlot()]
+	return old != nil && old.recallID == q.recallID
+}
+
+// hasCombinerStopped reports whether the combiner holds the expired lease, or has fallen silent together with its holder.
+// Otherwise the copies that are sealed for it stay valid.
+func (q *queue) hasCombinerStopped() bool {
+	c, owner := q.combiner, q.lease.owner
+	return c != nil && (owner == nil || owner.getSlot().session == c.session || q.recalledAt.Sub(c.contactTime) > LeaseTimeout/2)
 }
 
 // observeLateRenewal extends the next leases if that would have saved the expired lease that request names.

@@ -39,17 +39,17 @@ func (q *queue) addWaiter(e *entry, call Call[wire.SubmitResponse]) {
 		return
 	}
 	if e.waiters = append(e.waiters, waiter{call, time.Now()}); q.isLeaseOverdue {
-		q.endWaits(e, len(e.waiters), q.recallCount)
+		q.endWaits(e, len(e.waiters), q.recallID)
 	} else {
 		q.startWaiterTimer(progressInterval)
 	}
 }
 
 // endWaits tells the first count calls of e to submit again. e keeps its position.
-func (q *queue) endWaits(e *entry, count int, recallNumber uint64) {
+func (q *queue) endWaits(e *entry, count int, recallID uint64) {
 	for _, w := range e.waiters[:count] {
-		e.recallNumber = recallNumber
-		w.call.Reply(&wire.SubmitResponse{InProgress: q.isProgressing()}, nil)
+		e.recallID = recallID
+		w.call.Reply(&wire.SubmitResponse{InProgress: q.isProgressing(), RecallId: recallID}, nil)
 	}
 	e.waiters = slices.Delete(e.waiters, 0, count)
 }
