@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -294,9 +295,15 @@ func (c *Cluster) terminate(id string, signals ...os.Signal) error {
 	return nil
 }
 
+// crashPattern matches the first line of the runtime's report of a crash, whose last line says nothing.
+var crashPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*$`)
+
 func (c *Cluster) describeExit(id string) error {
 	log, _ := os.ReadFile(c.GetLogPath(id))
 	log = bytes.TrimSpace(log)
+	if cause := crashPattern.Find(log[max(0, bytes.LastIndex(log, []byte("\ntime="))):]); cause != nil {
+		return fmt.Errorf("node %s crashed; %s has: %s", id, c.GetLogPath(id), cause)
+	}
 	return fmt.Errorf("node %s exited; %s ends with: %s", id, c.GetLogPath(id), log[bytes.LastIndexByte(log, '\n')+1:])
 }
 

@@ -77,6 +77,8 @@ type Config struct {
 	Layout string
 	// MinFeatureLevel is the first argument of RequireFeatureLevel.
 	MinFeatureLevel uint32
+	// Ready, if set, delays the functions of RunAsLeader until it is closed. A node can lead as soon as it has started.
+	Ready <-chan struct{}
 	// OnClusterID, if set, is called once, before the node first exchanges a Raft message.
 	OnClusterID func(clusterID uint64)
 	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server, and

@@ -290,6 +290,22 @@ func TestRunAsLeader(t *testing.T) {
 	})
 }
 
+func TestLeaderTaskWaitsUntilReady(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 1}, func(t *testing.T, c *testCluster) {
+		g := c.waitForLeader(c.servers, 0).getGroup(0)
+		ready, started := make(chan struct{}), make(chan struct{})
+		g.node.config.Ready = ready
+		g.RunAsLeader(func(context.Context) { close(started) })
+		select {
+		case <-started:
+			require.Fail(t, "the task started before Ready was closed")
+		case <-time.After(time.Minute):
+		}
+		close(ready)
+		<-started
+	})
+}
+
 func TestLogIsTruncated(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2, retentionBytes: 32 << 10}, func(t *testing.T, c *testCluster) {
 		// Group 1 is idle afterwards, so its records end up in removed segments.

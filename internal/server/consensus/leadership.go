@@ -76,6 +76,13 @@ func (g *Group) newNotLeaderError() error {
 // Calls of one run function never overlap.
 func (g *Group) RunAsLeader(run func(ctx context.Context)) {
 	g.startGoroutine(func() {
+		if ready := g.node.config.Ready; ready != nil {
+			select {
+			case <-ready:
+			case <-g.node.ctx.Done():
+				return
+			}
+		}
 		for g.lock() {
 			term, nextTermStarted := g.leaderTerm.ctx, g.leaderTerm.started
 			g.mutex.Unlock()

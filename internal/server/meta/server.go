@@ -119,7 +119,8 @@ func Start(config Config) (*Server, error) {
 		failed:    make(chan error, 1),
 	}
 	s.startExecutors()
-	listener, err := s.openListenerAndNode(s.newNodeConfig(featureLevel))
+	ready := make(chan struct{})
+	listener, err := s.openListenerAndNode(s.newNodeConfig(featureLevel, ready))
 	if err != nil {
 		s.pool.Close()
 		s.proxyPool.Close()
@@ -137,6 +138,7 @@ func Start(config Config) (*Server, error) {
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
 	s.lifetime = ctx
+	close(ready) // The leader tasks use the shards and every field above.
 	s.goroutines.Go(func() { s.gate.Run(ctx) })
 	s.goroutines.Go(func() { s.reportFailure(s.rpcServer.Serve(listener)) })
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
@@ -152,7 +154,7 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
+func (s *Server) newNodeConfig(featureLevel uint32, ready <-chan struct{}) consensus.Config {
 	config := &s.config
 	return consensus.Config{
 		Name:              config.Name,
@@ -175,6 +177,7 @@ func (s *Server) newNodeConfig(featureLevel uint32) consensus.Config {
 		LogRetentionBytes: config.LogRetentionBytes,
 		LogArchiveBytes:   config.LogArchiveBytes,
 		MinFeatureLevel:   featureLevel,
+		Ready:             ready,
 		OnClusterID: func(clusterID uint64) {
 			s.pool.SetClusterID(clusterID)
 			s.proxyPool.SetClusterID(clusterID)
