@@ -24,6 +24,7 @@ import (
 )
 
 func emptyStorageServers(cluster *simcluster.Cluster) {
+	time.Sleep(time.Second) // A third copy that is still in a client's send queue would reach the restarted server.
 	for _, node := range cluster.Storage {
 		node.Crash()
 		node.Disk = vfs.NewCrashableMem()
