@@ -19,8 +19,6 @@ import (
 const (
 	// maxCachedChecksums bounds the cache to about 64 MiB.
 	maxCachedChecksums = 1 << 18
-	// maxHashedHoleBlocks is 1 GiB. Holes cost nothing to create, but as much to hash as data.
-	maxHashedHoleBlocks = 1 << 18
 	// omitChecksumsHeader, with any value, spares a client that compares no checksums the reads.
 	omitChecksumsHeader = "X-Omit-Checksums"
 )
@@ -63,9 +61,6 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	if e.omitsChecksums() {
 		return properties, nil
 	}
-	if attributes := getAttributes(info); attributes.BlockCount > attributes.StoredBlockCount+maxHashedHoleBlocks {
-		return properties, e.checkChecksumOptional(query, name, "has over 1 GiB of holes")
-	}
 	sums, err := e.loadChecksums(name, info)
 	switch {
 	case isMissing(err) && !e.requiresChecksums(query):
@@ -73,7 +68,7 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	case isMissing(err):
 		return properties, fmt.Errorf("%q: %w", name, errInodeReclaimed)
 	case errcode.IsDamage(err):
-		return properties, e.checkChecksumOptional(query, name, "is damaged")
+		return properties, e.checkChecksumOptional(query, name)
 	}
 	if name == e.path {
 		e.ownChecksums = &sums
@@ -90,12 +85,12 @@ func (e *exchange) requiresChecksums(query propertyQuery) bool {
 }
 
 // checkChecksumOptional refuses the whole request, because rclone would take an entry with an error for absent.
-func (e *exchange) checkChecksumOptional(query propertyQuery, name, reason string) error {
+func (e *exchange) checkChecksumOptional(query propertyQuery, name string) error {
 	if !e.requiresChecksums(query) {
 		return nil
 	}
-	return newStatusError(http.StatusForbidden, "%q %s, so it has no checksum and rclone --checksum would compare only its size; "+
-		"pass --header '%s: 1' --multi-thread-streams 0 --checksum=false", name, reason, omitChecksumsHeader)
+	return newStatusError(http.StatusForbidden, "%q is damaged, so it has no checksum and rclone --checksum would compare only its size; "+
+		"pass --header '%s: 1' --multi-thread-streams 0 --checksum=false", name, omitChecksumsHeader)
 }
 
 // loadChecksums returns the cached checksums of listed, or else reads its inode, which name may no longer lead to.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -175,15 +176,20 @@ func TestRcloneKeepsUploadIntoDirectoryThatWasEmpty(t *testing.T) {
 	})
 }
 
-func TestListingHashesOnlySmallHoles(t *testing.T) {
+// After a failed listing, rclone 1.73 overwrites the directory's files despite --ignore-existing.
+func TestListingHashesHoles(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithSimulatedServer(t, func(s *testServer) {
 		file, err := s.volume.Create(s.Context(), "/disk.img")
 		require.NoError(t, err)
 		defer file.Close()
-		require.NoError(t, file.Truncate(1<<20))
-		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), fmt.Sprintf("SHA1:%x", sha1.Sum(make([]byte, 1<<20))))
-		require.NoError(t, file.Truncate(1<<30+1<<20))
-		s.requireRefusedWithoutChecksum("/disk.img", "holes")
+		const mebibyteCount = 1025
+		require.NoError(t, file.Truncate(mebibyteCount<<20))
+		expected, zeros := sha1.New(), make([]byte, 1<<20)
+		for range mebibyteCount {
+			expected.Write(zeros)
+		}
+		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), fmt.Sprintf("SHA1:%x", expected.Sum(nil)))
 	})
 }
 
@@ -203,6 +209,14 @@ func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
 			node.Start()
 		}
 		time.Sleep(time.Minute)
+
+		// rclone 1.73 takes the directory for empty, and so uploads a file that --ignore-existing would skip.
+		require.NoError(t, writer.WriteFile(t.Context(), "/kept", []byte("kept"), 0o644))
+		s.listForRclone(http.StatusForbidden, owncloudQuery)
+		<-s.startRequest("PUT", "/kept", strings.NewReader("other"), "User-Agent", rcloneAgent, modifyTimeHeader, "1000")
+		knownbug.ExpectFailure(t, "dav7", func(t require.TestingT) { require.Equal(t, "kept", s.readIfExists("/kept")) })
+		require.NoError(t, writer.Remove(t.Context(), "/kept"))
+
 		s.requireRefusedWithoutChecksum("/report", "damaged")
 	})
 }
