@@ -96,7 +96,7 @@ func (c *splitCalls) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
 }
 
 // applyFunc applies data at the offset of the current request, or at the end of the file.
-type applyFunc func(data []byte, isAppend bool) error
+type applyFunc func(data []byte, isAppend bool, part callPart) error
 
 // applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
@@ -124,7 +124,7 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			data = whole
 		}
 	}
-	if err := apply(data, isAppend); err != nil {
+	if err := apply(data, isAppend, callPart{mayContinue: uint64(len(data)) < joinedSize}); err != nil {
 		return err
 	}
 	if size < uint64(in.Size) {
@@ -137,7 +137,7 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
 func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply applyFunc) error {
 	if !remainder.isCommitted {
-		if err := apply(data, remainder.call.IsAppend); err != nil {
+		if err := apply(data, remainder.call.IsAppend, callPart{mayBeLater: true, mayContinue: in.Offset+uint64(len(data)) < remainder.limit}); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened 
 		f.logger.Warn("refused an append that may need several requests, because its caller cannot be traced", "thread", in.Pid, "file", file.id, "size", in.Size)
 		return errnoError(syscall.EMSGSIZE)
 	}
-	err := f.applyInOrder(ctx, file, in, len(data), false, func() error { return f.commitIfPrivate(ctx, file, opened, in, data, mayBeAtEnd) })
+	err := f.applyInOrder(ctx, file, in, len(data), callPart{mayBeLater: true, mayContinue: true}, func() error { return f.commitIfPrivate(ctx, file, opened, in, data, mayBeAtEnd) })
 	if errors.Is(err, errOverwritten) {
 		opened.hasOverwrittenCall.Store(true) // io_uring continues a short write in a new call.
 		return errUntraced

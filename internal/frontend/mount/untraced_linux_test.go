@@ -132,6 +132,7 @@ func TestUntracedCallsWorkUntilForeignChange(t *testing.T) {
 	f.runCase("RingCallsBetweenLocalWrites", testRingCallsBetweenLocalWrites)
 	f.runCase("LoopDevice", testLoopDeviceIsNotRefused)
 	f.rootA, f.isUntraceable = untracedRoot, true
+	f.runCase("VectoredAppendDuringAppend", func(f *fixture) { testVectoredAppendCountsContiguousPrefix(f, pager) })
 	f.runCase("NoAppendFlagAtStaleSize", testNoAppendFlagAtStaleSize)
 	f.runCase("LocalAppenders", testUntracedAppendersOfOneMount)
 	f.runCase("MovedDirectory", testLookupOfDirectoryMovedOutOfBusyParent)
@@ -215,6 +216,22 @@ func testLargeAppendIsWholeOrRefused(f *fixture, pager *mountProcess, write posi
 	}
 	f.runAfterForeignChange(log, func() error { _, err := write(int(log.Fd()), []byte("next"), 0); return err })
 	f.requireContents("log", expected+"next")
+}
+
+// The call's first request equals that of a whole append of its size, so the mount must commit it.
+func testVectoredAppendCountsContiguousPrefix(f *fixture, pager *mountProcess) {
+	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+	bufferCount := requestSize / os.Getpagesize()
+	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) {
+		return unix.Writev(int(log.Fd()), append(slices.Repeat([][]byte{buffer[:1]}, bufferCount), buffer[len(buffer)-1:]))
+	})
+	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, other.Name()) != "" })
+	f.writeString(other, "b")
+	byteCount, err := finish()
+	require.NoError(f, err)
+	require.Equal(f, bufferCount, byteCount)
+	f.requireContents("log", repeatByte('a', byteCount)+"b")
 }
 
 // The bytes that a call reports precede or follow all of the other client's, and it changes no others.

@@ -56,11 +56,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
 	file := f.nodes.get(in.NodeId)
-	apply := func(data []byte, isAppend bool) error {
+	apply := func(data []byte, isAppend bool, part callPart) error {
 		if isAppend { // It holds the inode's lock alone.
 			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewAppend(data), in.Flags)
 		}
-		return f.applyInOrder(ctx, file, in, len(data), true, func() error {
+		return f.applyInOrder(ctx, file, in, len(data), part, func() error {
 			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewWrite(data, int64(in.Offset)), in.Flags)
 		})
 	}

@@ -1,7 +1,8 @@
 package mount
 
-// Overwrites share the inode's lock, so one could land between two requests of an untraced call, and the file would keep a mix
-// of both. Instead, a write never overtakes a call whose applied bytes it overwrites. Nothing marks a call's last request, so the
+// Overwrites share the inode's lock, so one could land between two requests of a call that is not traced, or whose buffers cannot be read, and the file
+// would keep a mix of both.
+// Instead, a write never overtakes a call whose applied bytes it overwrites. Nothing marks a call's last request, so the
 // wait ends after a timeout, and the call is refused if it then sends another (journal/untraced-calls.md).
 
 import (
@@ -29,14 +30,17 @@ const allHandles = 0
 
 var errOverwritten = errors.New("another write has changed the bytes of the call's earlier requests")
 
+// callPart says which other requests the call of a request can have. The zero value is a whole call.
+type callPart struct{ mayBeLater, mayContinue bool }
+
 // applyInOrder calls apply for a write of size bytes at the offset of a request.
 //
 // As on ext4, writes with O_DIRECT can mix. The users of a loop device expect no atomicity.
-func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.WriteIn, size int, isTraced bool, apply func() error) error {
+func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.WriteIn, size int, part callPart, apply func() error) error {
 	request := writeSpan{writer: writerKey{in.Fh, in.Pid}, start: in.Offset, end: in.Offset + uint64(size), isLarge: f.mayBeFull(in.Size)}
 	// The kernel ends a request at a number of pages, and each of them can hold a buffer of one byte.
-	request.mayContinue = !isTraced && int(in.Size) >= f.requestSize/os.Getpagesize() && in.Flags&syscall.O_DIRECT == 0 && !caller.IsKernelThread(in.Pid)
-	span, err := file.writes.beginWrite(ctx, request, isTraced, func() {
+	request.mayContinue = part.mayContinue && int(in.Size) >= f.requestSize/os.Getpagesize() && in.Flags&syscall.O_DIRECT == 0 && !caller.IsKernelThread(in.Pid)
+	span, err := file.writes.beginWrite(ctx, request, part.mayBeLater, func() {
 		go f.resetKernelSize(f.lifetime, file) //nolint:errcheck // Without the barrier, more calls are refused.
 	})
 	if err == nil {
@@ -46,7 +50,7 @@ func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.Writ
 	return err
 }
 
-// writeSpan is the range of a write in progress, or of the consecutive requests of an untraced call that may send another.
+// writeSpan is the range of a write in progress, or of the consecutive requests of a call that may send another.
 type writeSpan struct {
 	writer     writerKey
 	start, end uint64
@@ -102,11 +106,11 @@ type writeOrder struct {
 //
 // startBarrier must request the inode's exclusive lock in the background, and call removeIdleSpans while that is held. Later
 // calls queue behind it, so they cannot prolong the wait, and are not taken for the rest of an overwritten span.
-func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, isTraced bool, startBarrier func()) (*writeSpan, error) {
+func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, mayBeLater bool, startBarrier func()) (*writeSpan, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, appliedEnd: request.start, isSplit: request.mayContinue, arrivalTime: time.Now()}
-	if previous := o.takeIdleSpan(request.writer.threadID); previous != nil && !isTraced && previous.writer == request.writer && previous.end == request.start {
+	if previous := o.takeIdleSpan(request.writer.threadID); previous != nil && mayBeLater && previous.writer == request.writer && previous.end == request.start {
 		if previous.isOverwritten {
 			return nil, errOverwritten
 		}

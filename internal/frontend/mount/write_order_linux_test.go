@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"runtime"
 	"slices"
@@ -33,10 +34,23 @@ func TestUntracedWriteDoesNotMixWithOverwrite(t *testing.T) {
 		if caller.name == "Protected" {
 			f.runCase("SmallBuffers", func(f *fixture) { testOverwriteBetweenSmallBuffers(f, pager) })
 		}
+		if caller.name == "Ring" { // That mount traces other calls.
+			f.runCase("UnreadableBufferRace", func(f *fixture) { testRacingOverwritesAreSerial(f, writeBeforeUnreadablePage) })
+		}
 		f.runCase(caller.name+"Race", func(f *fixture) { testRacingOverwritesAreSerial(f, caller.write) })
 		f.runCase(caller.name+"BlockedCall", func(f *fixture) { testOverwriteEndsBlockedCall(f, pager, caller.write) })
 		f.runCase(caller.name+"ReturnedCall", func(f *fixture) { testOverwriteEndsNoLaterCall(f, caller.write) })
 	}
+}
+
+// writeBeforeUnreadablePage makes a call that the mount cannot read as a whole, and that returns the size of data.
+func writeBeforeUnreadablePage(descriptor int, data []byte, offset int64) (int, error) {
+	page, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err := unix.Pwritev(descriptor, [][]byte{data, page}, offset)
+	return byteCount, errors.Join(err, unix.Munmap(page))
 }
 
 // The short count of a call is a write of its prefix, which precedes the other call.
