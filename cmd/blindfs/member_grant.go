@@ -49,7 +49,7 @@ person nor any group has. Data written earlier stays under the old keys until 'v
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			groups, err := c.Deny(command.Context(), volume, arguments[0])
 			if err == nil && len(groups) > 0 {
-				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q administers %q, and so can still give other people access to the volume.\n", arguments[0], groups)
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q administers %q, and can no longer add people there. Check whom they have added.\n", arguments[0], groups)
 			}
 			return err
 		}),

@@ -82,7 +82,7 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 			err = confirmDestruction(command, fmt.Sprintf("deleting snapshot %q", arguments[0]), arguments[0])
 		}
 		if err == nil {
-			_, err = session.CallCluster(command.Context(), c.Client.Client, wire.DeleteSnapshot, reference)
+			err = c.DeleteSnapshot(command.Context(), reference)
 		}
 		return err
 	})
@@ -106,8 +106,7 @@ snapshot now and once in every interval, and then delete all but the newest COUN
 			return errcode.New(errcode.InvalidArgument, "--every is %v, expected a positive number of minutes", interval)
 		}
 		schedule := &wire.SnapshotSchedule{Volume: c.volume, IntervalSeconds: uint32(interval / time.Second), KeepCount: keepCount}
-		_, err := session.CallCluster(command.Context(), c.Client.Client, wire.SetSnapshotSchedule, schedule)
-		return err
+		return c.SetSnapshotSchedule(command.Context(), schedule)
 	})
 	command.Flags().DurationVar(&interval, "every", 0, "`interval` between snapshots, such as 15m or 24h")
 	command.Flags().Uint32Var(&keepCount, "keep", 0, "`number` of snapshots to keep")

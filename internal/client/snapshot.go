@@ -36,6 +36,22 @@ func (c *Client) ApproveRelease(ctx context.Context, snapshot *wire.SnapshotRefe
 	return session.CallCluster(ctx, c.Client, wire.ReleaseHold, request)
 }
 
+// DeleteSnapshot adds the proof of this client's device to reference.
+func (c *Client) DeleteSnapshot(ctx context.Context, reference *wire.SnapshotReference) (err error) {
+	if reference.DeviceProof, err = c.SignSupportedDeviceProof(ctx, reference.Volume); err == nil {
+		_, err = session.CallCluster(ctx, c.Client, wire.DeleteSnapshot, reference)
+	}
+	return err
+}
+
+// SetSnapshotSchedule adds the proof of this client's device to schedule.
+func (c *Client) SetSnapshotSchedule(ctx context.Context, schedule *wire.SnapshotSchedule) (err error) {
+	if schedule.DeviceProof, err = c.SignSupportedDeviceProof(ctx, schedule.Volume); err == nil {
+		_, err = session.CallCluster(ctx, c.Client, wire.SetSnapshotSchedule, schedule)
+	}
+	return err
+}
+
 // CreateSnapshot records the whole volume as it is at one instant during the call.
 func (v *Volume) CreateSnapshot(ctx context.Context, name string) (*wire.SnapshotInfo, error) {
 	if err := v.opened.CheckLive(); err != nil {
@@ -54,7 +70,7 @@ func (v *Volume) ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error
 func (v *Volume) DeleteSnapshot(ctx context.Context, name string) error {
 	info, err := v.client.GetSnapshot(ctx, uint64(v.opened.ID), name)
 	if err == nil {
-		_, err = session.CallCluster(ctx, v.client.Client, wire.DeleteSnapshot, &wire.SnapshotReference{Volume: uint64(v.opened.ID), Name: name, Id: info.Id})
+		err = v.client.DeleteSnapshot(ctx, &wire.SnapshotReference{Volume: uint64(v.opened.ID), Name: name, Id: info.Id})
 	}
 	return err
 }

@@ -19,16 +19,19 @@ var errUploadObsolete = errors.New("the blocks of the commit must be uploaded ag
 func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
 	if len(t.mutations) > 0 {
-		t.file.requireOwnCommit(request)
+		request.RequiredGeneration = t.file.selectRequiredGeneration(request.RequiredGeneration, supersedesEarlierCommits(request))
 	}
 	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.committedGeneration = reply.State.GetGeneration()
-		t.file.recordOwnCommit(request, t.committedGeneration)
+		if !request.Create {
+			t.file.recordOwnCommit(t.committedGeneration, request.RequiredGeneration, supersedesEarlierCommits(request))
+		}
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult
 	}
+	t.recordAppliedGeneration(reply.GetAppliedGeneration())
 	return reply, err
 }
 

@@ -45,28 +45,41 @@ func supersedesEarlierCommits(request *wire.CommitRequest) bool {
 	return request.Edge.GetTruncatedBlockCount() == 1
 }
 
-// requireOwnCommit makes request fail with DataMissing if a recovery has lost the earliest recorded commit. It keeps a
-// required generation from before an earlier recovery, which the recorded one does not imply.
-func (f *file) requireOwnCommit(request *wire.CommitRequest) {
+// isSupersedingTruncate is supersedesEarlierCommits for a commit that this client may not have built.
+func (t *transaction) isSupersedingTruncate() bool {
+	return len(t.mutations) == 1 && t.mutations[0].kind == kindTruncate && t.mutations[0].offset < format.BlockSize
+}
+
+// selectRequiredGeneration returns the generation that makes a commit fail with DataMissing if a recovery has lost the earliest
+// recorded one. It keeps required, which may be 0, if that is from before an earlier recovery, because the recorded one does not imply it.
+func (f *file) selectRequiredGeneration(required uint64, isSuperseding bool) uint64 {
 	recorded := f.engine.ownCommits.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownCommitsHint, nil).appendGenerations(make([]uint64, 0, 2))
-	if len(recorded) == 0 || supersedesEarlierCommits(request) {
-		return
+	if len(recorded) == 0 || isSuperseding {
+		return required
 	}
-	if own, required := slices.Min(recorded), request.RequiredGeneration; required == 0 || !format.IsRecoveryBetweenGenerations(required, own) {
-		request.RequiredGeneration = max(required, own)
+	if own := slices.Min(recorded); required == 0 || !format.IsRecoveryBetweenGenerations(required, own) {
+		return max(required, own)
+	}
+	return required
+}
+
+// recordAppliedGeneration follows a reply for a duplicate or a combined operation. generation may be that of a later commit, or 0.
+func (t *transaction) recordAppliedGeneration(generation uint64) {
+	if generation == 0 || len(t.mutations) == 0 || !t.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+		return // Below that level, no shard has checked the required generation of a combined operation.
+	}
+	if t.committedGeneration = generation; !t.isCreation {
+		t.file.recordOwnCommit(generation, 0, t.isSupersedingTruncate())
 	}
 }
 
-// recordOwnCommit follows a COMMITTED reply. A file whose creation is lost has no contents to publish.
-func (f *file) recordOwnCommit(request *wire.CommitRequest, generation uint64) {
-	if request.Create {
-		return
-	}
+// recordOwnCommit adds a commit that has required requiredGeneration. It is not for a creation, without which a file has no contents to publish.
+func (f *file) recordOwnCommit(generation, requiredGeneration uint64, isSuperseding bool) {
 	commits := f.engine.ownCommits.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownCommitsHint, func(*ownCommits) {})
 	commits.mutex.Lock()
 	defer commits.mutex.Unlock()
 	kept := slices.DeleteFunc(commits.generations, func(other uint64) bool {
-		return other <= generation && (supersedesEarlierCommits(request) || other == request.RequiredGeneration || !format.IsRecoveryBetweenGenerations(other, generation))
+		return other <= generation && (isSuperseding || other == requiredGeneration || !format.IsRecoveryBetweenGenerations(other, generation))
 	})
 	// Replies to concurrent commits arrive in any order.
 	if !slices.ContainsFunc(kept, func(other uint64) bool { return !format.IsRecoveryBetweenGenerations(other, generation) }) {

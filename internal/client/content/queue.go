@@ -31,6 +31,7 @@ func (t *transaction) applyQueued(ctx context.Context) ([]byte, error) {
 			return nil, err
 		case reply.Applied:
 			f.isShared.Store(true)
+			t.recordAppliedGeneration(reply.AppliedGeneration)
 			return reply.SealedResult, nil
 		case reply.CombinerId != 0:
 			f.combinerID.Store(reply.CombinerId)
@@ -95,6 +96,9 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 	if len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isCombiningDisabled && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
 			request.Queued = t.sealCopy(combinerID)
+			if client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+				request.RequiredGeneration = f.selectRequiredGeneration(t.requiredGeneration, t.isSupersedingTruncate())
+			}
 		}
 	}
 	return request

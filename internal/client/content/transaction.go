@@ -34,7 +34,7 @@ type transaction struct {
 	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
 	mode            modeCheck
-	// requiredGeneration is that of the WriteHistory, and committedGeneration that of a COMMITTED reply.
+	// requiredGeneration is that of the WriteHistory, and committedGeneration includes the applied operation, or is 0.
 	requiredGeneration, committedGeneration uint64
 
 	operation   *session.Operation

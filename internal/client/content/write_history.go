@@ -28,7 +28,7 @@ type historyState struct {
 	generation uint64
 	// sessionID is the session of the first commit or of the last successful check, or 0.
 	sessionID uint64
-	// hasUnknownGeneration is set once a reply has named none, as for a duplicate or a combined operation.
+	// hasUnknownGeneration is set once a reply has named none, as that of an abort.
 	hasUnknownGeneration bool
 	isLost               bool
 }

@@ -17,6 +17,16 @@ func (c *Client) SignDeviceProof(volume uint64) []byte {
 	return chain.SignDeviceProof(volume, c.config.Identity.SigningKey())
 }
 
+// SignSupportedDeviceProof is SignDeviceProof, but returns nil below feature level 3.
+func (c *Client) SignSupportedDeviceProof(ctx context.Context, volume uint64) ([]byte, error) {
+	if !c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+		if err := c.refreshCluster(ctx); err != nil || !c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+			return nil, err
+		}
+	}
+	return c.SignDeviceProof(volume), nil
+}
+
 // ListDeletedVolumes returns the volumes that are deleted and not yet purged.
 func (c *Client) ListDeletedVolumes(ctx context.Context) (volumes []*wire.Volume, err error) {
 	for request := (&wire.ListVolumesRequest{Deleted: true}); ; request.After = volumes[len(volumes)-1].Name {
@@ -58,12 +68,9 @@ func (c *Client) PurgeVolume(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.refreshCluster(ctx); err != nil {
-		return err
-	}
 	request := &wire.EndDeletionRequest{Volume: volume.Id, PurgeTime: volume.PurgeTime, Purge: true}
-	if c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
-		request.DeviceProof = c.SignDeviceProof(volume.Id)
+	if request.DeviceProof, err = c.SignSupportedDeviceProof(ctx, volume.Id); err != nil {
+		return err
 	}
 	_, err = CallCluster(ctx, c, wire.EndDeletion, request)
 	return err

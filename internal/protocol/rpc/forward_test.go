@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 const proxyAddress = "proxy:1"
@@ -68,6 +69,22 @@ func TestFailureToForwardIsTransient(t *testing.T) {
 		require.ErrorIs(t, callForwarded(f.pool, unknownMethod, proxyAddress, f.address, newMessage(1)), errcode.UnsupportedVersion, "as in a direct call")
 		require.ErrorIs(t, callForwarded(f.pool, echoMethod, proxyAddress, f.address, newMessage(rpc.MaxMessageSize-8)), errcode.Unavailable)
 		require.ErrorContains(t, callForwarded(f.pool, echoMethod, proxyAddress, proxyAddress, newMessage(1)), "not the address of a metadata server")
+	})
+}
+
+// The proxy's envelope names a caller that has sent nothing. Every method between metadata servers can be tunneled, Raft's too.
+func TestProxyCannotCallAsAnotherMetadataServer(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		method := rpc.NewMethod[message, message](1000, "BetweenServers", rpc.RoleMeta, rpc.RoleMeta)
+		callers := make(chan rpc.Peer, 1)
+		method.Handle(f.server, func(_ context.Context, caller rpc.Peer, request *message) (*message, error) {
+			callers <- caller
+			return request, nil
+		})
+		f.server.EnableMetaDelivery(func(rpc.Peer) error { return nil })
+		proxyPool := newPool(t, f.net.NewHost("proxy", rpc.Peer{Role: rpc.RoleMeta, Name: "proxy"}))
+		_ = rpc.DeliverAsMetadataServer(t.Context(), proxyPool, f.address, "absent", 1000, newMessage(1))
+		knownbug.ExpectFailure(t, "tunnel1", func(t require.TestingT) { require.Empty(t, callers) })
 	})
 }
 

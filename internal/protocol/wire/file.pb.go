@@ -1305,9 +1305,11 @@ type CommitResponse struct {
 	// Set for a CONFLICT with expected_freezes. The file was not frozen.
 	ActualFreezes *FreezeCount `protobuf:"bytes,25,opt,name=actual_freezes,json=actualFreezes,proto3" json:"actual_freezes,omitempty"`
 	// FileRecord.mode_version, for a CONFLICT with attribute_version.
-	ModeVersion   uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModeVersion uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// For DUPLICATE, the generation of the file's last change of plaintext, which includes the operation.
+	AppliedGeneration uint64 `protobuf:"varint,40,opt,name=applied_generation,json=appliedGeneration,proto3" json:"applied_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1396,6 +1398,13 @@ func (x *CommitResponse) GetModeVersion() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetAppliedGeneration() uint64 {
+	if x != nil {
+		return x.AppliedGeneration
+	}
+	return 0
+}
+
 // SubmitRequest adds an operation to the in-memory queue of a contended file on the shard leader.
 // The reply comes when the operation has applied, its client is granted the lease, or it must be sealed again.
 type SubmitRequest struct {
@@ -1425,9 +1434,11 @@ type SubmitRequest struct {
 	LeaseHolderId uint64 `protobuf:"fixed64,12,opt,name=lease_holder_id,json=leaseHolderId,proto3" json:"lease_holder_id,omitempty"`
 	// The recall_id of the response that caused this request, or 0. It needs feature level 3. If it is absent, the leader
 	// cannot tell the answer to a recall from a delayed copy of an earlier request.
-	RecallId      *uint64 `protobuf:"fixed64,13,opt,name=recall_id,json=recallId,proto3,oneof" json:"recall_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecallId *uint64 `protobuf:"fixed64,13,opt,name=recall_id,json=recallId,proto3,oneof" json:"recall_id,omitempty"`
+	// As in CommitRequest, for a sealed operation. The leader checks it before the operation is queued. It needs feature level 3.
+	RequiredGeneration uint64 `protobuf:"varint,40,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -1551,6 +1562,13 @@ func (x *SubmitRequest) GetRecallId() uint64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetRequiredGeneration() uint64 {
+	if x != nil {
+		return x.RequiredGeneration
+	}
+	return 0
+}
+
 type QueuedOperation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *OperationID           `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
@@ -1640,9 +1658,11 @@ type SubmitResponse struct {
 	// The state that this draft was based on. It is set once several drafts on it have been refused.
 	RefusedBase *FileState `protobuf:"bytes,8,opt,name=refused_base,json=refusedBase,proto3" json:"refused_base,omitempty"`
 	// If not 0, the file's lease is overdue. It ends once a client submits again with this ID, unless a renewal arrives first.
-	RecallId      uint64 `protobuf:"fixed64,9,opt,name=recall_id,json=recallId,proto3" json:"recall_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecallId uint64 `protobuf:"fixed64,9,opt,name=recall_id,json=recallId,proto3" json:"recall_id,omitempty"`
+	// With applied, as in CommitResponse.
+	AppliedGeneration uint64 `protobuf:"varint,40,opt,name=applied_generation,json=appliedGeneration,proto3" json:"applied_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -1734,6 +1754,13 @@ func (x *SubmitResponse) GetRefusedBase() *FileState {
 func (x *SubmitResponse) GetRecallId() uint64 {
 	if x != nil {
 		return x.RecallId
+	}
+	return 0
+}
+
+func (x *SubmitResponse) GetAppliedGeneration() uint64 {
+	if x != nil {
+		return x.AppliedGeneration
 	}
 	return 0
 }
@@ -2204,7 +2231,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xf7\x03\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xa6\x04\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
@@ -2214,7 +2241,8 @@ const file_file_proto_rawDesc = "" +
 	"\x04next\x18\n" +
 	" \x01(\v2\x0e.blindfs.GrantR\x04next\x12;\n" +
 	"\x0eactual_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\ractualFreezes\x12!\n" +
-	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\"m\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\x12-\n" +
+	"\x12applied_generation\x18( \x01(\x04R\x11appliedGeneration\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\r\n" +
@@ -2222,7 +2250,7 @@ const file_file_proto_rawDesc = "" +
 	"\bCONFLICT\x10\x03\x12\x0e\n" +
 	"\n" +
 	"REDIRECTED\x10\x04\x12\x0f\n" +
-	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\x89\x04\n" +
+	"\vNOT_RELAYED\x10\x05J\x04\b\x03\x10\x04\"\xba\x04\n" +
 	"\rSubmitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x120\n" +
@@ -2237,7 +2265,8 @@ const file_file_proto_rawDesc = "" +
 	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x12*\n" +
 	"\x11can_probe_storage\x18\v \x01(\bR\x0fcanProbeStorage\x12&\n" +
 	"\x0flease_holder_id\x18\f \x01(\x06R\rleaseHolderId\x12 \n" +
-	"\trecall_id\x18\r \x01(\x06H\x00R\brecallId\x88\x01\x01B\f\n" +
+	"\trecall_id\x18\r \x01(\x06H\x00R\brecallId\x88\x01\x01\x12/\n" +
+	"\x13required_generation\x18( \x01(\x04R\x12requiredGenerationB\f\n" +
 	"\n" +
 	"_recall_idJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x0fQueuedOperation\x122\n" +
@@ -2246,7 +2275,7 @@ const file_file_proto_rawDesc = "" +
 	"\vcombiner_id\x18\x03 \x01(\x06R\n" +
 	"combinerId\x12\x1f\n" +
 	"\vcopy_number\x18\x04 \x01(\rR\n" +
-	"copyNumber\"\xf1\x02\n" +
+	"copyNumber\"\xa0\x03\n" +
 	"\x0eSubmitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12$\n" +
@@ -2259,7 +2288,8 @@ const file_file_proto_rawDesc = "" +
 	"probeBlock\x12.\n" +
 	"\x13refused_block_count\x18\a \x01(\rR\x11refusedBlockCount\x125\n" +
 	"\frefused_base\x18\b \x01(\v2\x12.blindfs.FileStateR\vrefusedBase\x12\x1b\n" +
-	"\trecall_id\x18\t \x01(\x06R\brecallId\"\xde\x01\n" +
+	"\trecall_id\x18\t \x01(\x06R\brecallId\x12-\n" +
+	"\x12applied_generation\x18( \x01(\x04R\x11appliedGeneration\"\xde\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12.\n" +
 	"\x05batch\x18\x02 \x03(\v2\x18.blindfs.QueuedOperationR\x05batch\x121\n" +

@@ -1085,6 +1085,13 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ModeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
 		i--
@@ -1190,6 +1197,13 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AttributeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeVersion))
@@ -1382,6 +1396,13 @@ func (m *SubmitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RecallId != 0 {
 		i -= 8
@@ -2228,6 +2249,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	if m.ModeVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
 	}
+	if m.AppliedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2279,6 +2303,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	}
 	if m.AttributeVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttributeVersion))
+	}
+	if m.RequiredGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2344,6 +2371,9 @@ func (m *SubmitResponse) SizeVT() (n int) {
 	}
 	if m.RecallId != 0 {
 		n += 9
+	}
+	if m.AppliedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5227,6 +5257,25 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedGeneration", wireType)
+			}
+			m.AppliedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5535,6 +5584,25 @@ func (m *SubmitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttributeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredGeneration", wireType)
+			}
+			m.RequiredGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5955,6 +6023,25 @@ func (m *SubmitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecallId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedGeneration", wireType)
+			}
+			m.AppliedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,7 +96,9 @@ type SnapshotInfo struct {
 	// The cluster's service time at a scheduled creation, from feature level 2 on.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// From feature level 2 on: the number of shards that took the snapshot. Later shards have none of its files.
-	ShardCount    uint32 `protobuf:"varint,71,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,71,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// From feature level 3 on: the certificate name of the cluster's administrator or operator who created it by hand.
+	CreatedBy     string `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *SnapshotInfo) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *SnapshotInfo) GetCreatedBy() string {
+	if x != nil {
+		return x.CreatedBy
+	}
+	return ""
 }
 
 // LegalHold keeps a snapshot and its volume from being deleted.
@@ -301,7 +310,9 @@ type SnapshotSchedule struct {
 	// In a request, 0 removes the schedule and leaves its snapshots.
 	KeepCount uint32 `protobuf:"varint,3,opt,name=keep_count,json=keepCount,proto3" json:"keep_count,omitempty"`
 	// In Unix seconds. It is ignored in a request.
-	DueTime       int64 `protobuf:"varint,4,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	DueTime int64 `protobuf:"varint,4,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	// Only in a request; see SnapshotReference. Without it, an administrator of the cluster cannot shorten a retention.
+	DeviceProof   []byte `protobuf:"bytes,80,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +373,13 @@ func (x *SnapshotSchedule) GetDueTime() int64 {
 		return x.DueTime
 	}
 	return 0
+}
+
+func (x *SnapshotSchedule) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
 }
 
 type CreateSnapshotRequest struct {
@@ -436,10 +454,12 @@ func (x *CreateSnapshotRequest) GetSession() uint64 {
 
 // SnapshotReference names a snapshot. The ID keeps a delayed request from a later snapshot of the same name.
 type SnapshotReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Id     uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// See chain.SignDeviceProof. From feature level 3 on, an administrator of the cluster needs it to delete a snapshot of another creator.
+	DeviceProof   []byte `protobuf:"bytes,80,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +513,13 @@ func (x *SnapshotReference) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *SnapshotReference) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
 }
 
 type PlaceHoldRequest struct {
@@ -1079,7 +1106,9 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_EndDeletion
 	Command isSnapshotCommand_Command `protobuf_oneof:"command"`
 	// With publish, from feature level 2 on: it replaces the snapshot's time_ns.
-	FreezeTimeNs  int64 `protobuf:"varint,70,opt,name=freeze_time_ns,json=freezeTimeNs,proto3" json:"freeze_time_ns,omitempty"`
+	FreezeTimeNs int64 `protobuf:"varint,70,opt,name=freeze_time_ns,json=freezeTimeNs,proto3" json:"freeze_time_ns,omitempty"`
+	// With delete and set_schedule, from feature level 3 on: the caller has not shown that it administers the volume.
+	IsByOperator  bool `protobuf:"varint,80,opt,name=is_by_operator,json=isByOperator,proto3" json:"is_by_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1236,13 @@ func (x *SnapshotCommand) GetFreezeTimeNs() int64 {
 		return x.FreezeTimeNs
 	}
 	return 0
+}
+
+func (x *SnapshotCommand) GetIsByOperator() bool {
+	if x != nil {
+		return x.IsByOperator
+	}
+	return false
 }
 
 type isSnapshotCommand_Command interface {
@@ -1388,7 +1424,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xfd\x01\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\x9c\x02\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1398,7 +1434,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x04hold\x18\x06 \x01(\v2\x12.blindfs.LegalHoldR\x04hold\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12\x1f\n" +
 	"\vshard_count\x18G \x01(\rR\n" +
-	"shardCount\"\x9d\x02\n" +
+	"shardCount\x12\x1d\n" +
+	"\n" +
+	"created_by\x18P \x01(\tR\tcreatedBy\"\x9d\x02\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1407,22 +1445,24 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x13release_approved_by\x18\x05 \x01(\tR\x11releaseApprovedBy\x12-\n" +
 	"\x12approver_principal\x18Z \x01(\tR\x11approverPrincipal\x12%\n" +
 	"\x0eapprover_names\x18[ \x01(\tR\rapproverNames\x12,\n" +
-	"\x12is_approver_member\x18\\ \x01(\bR\x10isApproverMember\"\x8f\x01\n" +
+	"\x12is_approver_member\x18\\ \x01(\bR\x10isApproverMember\"\xb2\x01\n" +
 	"\x10SnapshotSchedule\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1d\n" +
 	"\n" +
 	"keep_count\x18\x03 \x01(\rR\tkeepCount\x12\x19\n" +
-	"\bdue_time\x18\x04 \x01(\x03R\adueTime\"s\n" +
+	"\bdue_time\x18\x04 \x01(\x03R\adueTime\x12!\n" +
+	"\fdevice_proof\x18P \x01(\fR\vdeviceProof\"s\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"O\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"r\n" +
 	"\x11SnapshotReference\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x04R\x02id\"b\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12!\n" +
+	"\fdevice_proof\x18P \x01(\fR\vdeviceProof\"b\n" +
 	"\x10PlaceHoldRequest\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.blindfs.SnapshotReferenceR\bsnapshot\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa1\x01\n" +
@@ -1462,7 +1502,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
 	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xfc\x03\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xa2\x04\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1474,7 +1514,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\frelease_hold\x18\a \x01(\v2\x1b.blindfs.ReleaseHoldRequestH\x00R\vreleaseHold\x12>\n" +
 	"\fset_schedule\x18\b \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\vsetSchedule\x12@\n" +
 	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletion\x12$\n" +
-	"\x0efreeze_time_ns\x18F \x01(\x03R\ffreezeTimeNsB\t\n" +
+	"\x0efreeze_time_ns\x18F \x01(\x03R\ffreezeTimeNs\x12$\n" +
+	"\x0eis_by_operator\x18P \x01(\bR\fisByOperatorB\t\n" +
 	"\acommand\"\xc0\x01\n" +
 	"\fSnapshotStep\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

@@ -121,7 +121,7 @@ func (g *Gate) CheckRequest(caller rpc.Peer, methodName string, request rpc.Mess
 		return nil, errcode.New(errcode.PermissionDenied, "method %s has no access rule", methodName)
 	}
 	requirement := r.getRequirement(request)
-	if proven, ok := request.(provenRequest); ok && requirement.Scope == ScopeVolume && !caller.IsMember {
+	if proven, ok := request.(provenRequest); ok && requirement.Scope == ScopeVolume && !requirement.AllowsOperator && !caller.IsMember {
 		return g.deferDeviceCheck(caller, requirement, proven.GetDeviceProof()), nil
 	}
 	isDecided, err := g.checkRequirement(caller, requirement, nil)

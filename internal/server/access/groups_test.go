@@ -191,15 +191,34 @@ func TestWallOutlastsLaterGrants(t *testing.T) {
 	})
 }
 
-// A walled administrator can add a person, but has no key to share.
-func TestRepeatedSyncSharesMissingKeys(t *testing.T) {
+func TestDeniedGroupAdministratorAddsNobody(t *testing.T) {
 	runWithFirm(t, func(f *firm) {
 		ctx := f.Context()
 		require.NoError(f, f.administrator.AddToGroup(ctx, groupName, []string{"bob"}, true))
 		_, err := f.administrator.Deny(ctx, volumeName, "bob")
 		require.NoError(f, err)
 		carol := f.enrolPerson("carol")
-		require.ErrorContains(f, f.bob.AddToGroup(ctx, groupName, []string{"carol"}, false), "lack the key")
+		for _, isAdministrator := range []bool{false, true} {
+			require.ErrorContains(f, f.bob.AddToGroup(ctx, groupName, []string{"carol"}, isAdministrator), `"bob" is denied in volume`)
+		}
+		require.NoError(f, f.administrator.RotateKey(ctx, volumeName))
+		f.requireRefused(carol)
+
+		f.cluster.AddPersonDevice(f.bob, "bob", "desktop")
+		require.NoError(f, f.bob.AddToGroup(ctx, groupName, []string{"alice"}, true))
+		require.NoError(f, f.alice.AddToGroup(ctx, groupName, []string{"carol"}, false))
+		f.requireShared(f.alice, carol)
+	})
+}
+
+func TestRepeatedSyncSharesMissingKeys(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		_, err := f.administrator.Deny(ctx, volumeName, "bob")
+		require.NoError(f, err)
+		carol := f.enrolPerson("carol")
+		// This is the first step of an AddToGroup that is interrupted.
+		require.NoError(f, f.administrator.GrantPerson(ctx, chain.GroupPrefix+groupName, "carol", wire.Role_WRITER))
 
 		rows := []member.Membership{{Line: 2, Person: "alice", Group: groupName}, {Line: 3, Person: "bob", Group: groupName}, {Line: 4, Person: "carol", Group: groupName}}
 		changes, _, err := f.administrator.PlanSync(ctx, rows, member.SyncOptions{})

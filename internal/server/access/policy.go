@@ -30,6 +30,8 @@ type Requirement struct {
 	AllowsDeletedVolume bool
 	// FollowsVolumeCheck spares a cluster administrator the check that Volume is not deleted, because an earlier request has made it.
 	FollowsVolumeCheck bool
+	// AllowsOperator leaves the proof of a provenRequest to its handler.
+	AllowsOperator bool
 	// Session, unless it is 0, must belong to the caller.
 	Session uint64
 	// AllowsEndedSession admits a Session that has ended, whose owner is forgotten.
@@ -267,8 +269,12 @@ func listRules() []rule {
 			}
 			return RequireRole(admin, r.Volume)
 		}),
-		newRoleRule(wire.DeleteSnapshot, admin),
-		newRoleRule(wire.SetSnapshotSchedule, admin),
+		newRule(wire.DeleteSnapshot, func(r *wire.SnapshotReference) Requirement {
+			return Requirement{Scope: ScopeVolume, Role: admin, Volume: r.Volume, AllowsOperator: true}
+		}),
+		newRule(wire.SetSnapshotSchedule, func(r *wire.SnapshotSchedule) Requirement {
+			return Requirement{Scope: ScopeVolume, Role: admin, Volume: r.Volume, AllowsOperator: true}
+		}),
 		newRule(wire.PlaceHold, func(r *wire.PlaceHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),
 		newRule(wire.ReleaseHold, func(r *wire.ReleaseHoldRequest) Requirement { return RequireRole(admin, r.Snapshot.GetVolume()) }),
 		// A resent request finds the volume deleted, so the handler checks the role.

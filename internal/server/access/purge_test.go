@@ -8,8 +8,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -43,6 +45,49 @@ func TestOnlyVolumeAdministratorMakesDeletionFinal(t *testing.T) {
 		require.NoError(t, operator.DeleteVolume(ctx, simcluster.VolumeName))
 		require.NoError(t, administrator.PurgeVolume(ctx, simcluster.VolumeName))
 		require.ErrorIs(t, operator.UndeleteVolume(ctx, simcluster.VolumeName), errcode.NotFound)
+	})
+}
+
+func TestOperatorErasesOnlyItsOwnSnapshots(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
+		_, writerConfig := cluster.AddMember(administrator, simcluster.VolumeName, "writer", wire.Role_WRITER)
+		dialCertified := func(name string, identity *keyring.Identity) *client.Client {
+			return cluster.Dial("unused-"+name, func(config *client.Config) {
+				config.Identity, config.Network = identity, cluster.Net.NewHost(name, rpc.Peer{Role: rpc.RoleClient, Name: name})
+			})
+		}
+		operator, certifiedWriter := dialCertified("operator", nil), dialCertified("certified", writerConfig.Identity)
+		record, err := operator.FetchVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		createSnapshot := func(creator *client.Client, name string) *wire.SnapshotReference {
+			info, err := session.CallCluster(ctx, creator.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: record.Id, Name: name, Token: 1})
+			require.NoError(t, err)
+			return &wire.SnapshotReference{Volume: record.Id, Name: name, Id: info.Id}
+		}
+		setSchedule := func(caller *client.Client, keepCount uint32) error {
+			return caller.SetSnapshotSchedule(ctx, &wire.SnapshotSchedule{Volume: record.Id, IntervalSeconds: 60, KeepCount: keepCount})
+		}
+
+		foreign, own := createSnapshot(administrator, "monday"), createSnapshot(operator, "backup")
+		require.NoError(t, setSchedule(operator, 4))
+		require.NoError(t, setSchedule(operator, 5))
+		time.Sleep(2 * time.Minute)
+		for _, caller := range []*client.Client{operator, certifiedWriter} {
+			require.ErrorIs(t, caller.DeleteSnapshot(ctx, foreign), errcode.PermissionDenied)
+			require.ErrorIs(t, setSchedule(caller, 4), errcode.PermissionDenied)
+			require.ErrorIs(t, setSchedule(caller, 0), errcode.PermissionDenied)
+		}
+		require.NoError(t, setSchedule(administrator, 0))
+		require.ErrorIs(t, setSchedule(operator, 1), errcode.PermissionDenied, "the removed schedule has left at least 2 snapshots")
+		_, err = operator.GetSnapshot(ctx, record.Id, foreign.Name)
+		require.NoError(t, err)
+
+		for caller, reference := range map[*client.Client]*wire.SnapshotReference{operator: own, administrator: foreign} {
+			require.NoError(t, caller.DeleteSnapshot(ctx, reference))
+			_, err = operator.GetSnapshot(ctx, record.Id, reference.Name)
+			require.ErrorIs(t, err, errcode.NotFound)
+		}
 	})
 }
 

@@ -1,14 +1,19 @@
 package meta_test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -22,13 +27,7 @@ func TestAbortedTransferIsRepeated(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	var remainingLossCount atomic.Int32
 	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ShardCount, config.ReplicaCount = 2, 3 }}
-	options.Observe = func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-		if batch, ok := request.(*wire.RaftBatch); ok {
-			batch.Messages = slices.DeleteFunc(batch.Messages, func(m *wire.RaftMessage) bool {
-				return m.Group == format.ClusterGroup && raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && remainingLossCount.Add(-1) >= 0
-			})
-		}
-	}
+	options.Observe = newTransferDropper(format.ClusterGroup, &remainingLossCount)
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		time.Sleep(20 * time.Second) // The preferred leaders take over.
 		require.Equal(t, "meta1", getGroupStatusOfMeta2(t, cluster, format.ClusterGroup).Leader)
@@ -42,5 +41,47 @@ func TestAbortedTransferIsRepeated(t *testing.T) {
 		require.Negative(t, remainingLossCount.Load())
 		time.Sleep(time.Minute)
 		require.Equal(t, settled.Term, getGroupStatusOfMeta2(t, cluster, format.ClusterGroup).Term, "the leader must not change again")
+	})
+}
+
+// newTransferDropper returns an observer that drops the next remainingLossCount MsgTimeoutNow messages of group.
+func newTransferDropper(group uint32, remainingLossCount *atomic.Int32) func(*simcluster.Node, rpc.Peer, rpc.Message) {
+	return func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if batch, ok := request.(*wire.RaftBatch); ok {
+			batch.Messages = slices.DeleteFunc(batch.Messages, func(m *wire.RaftMessage) bool {
+				return m.Group == group && raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow && remainingLossCount.Add(-1) >= 0
+			})
+		}
+	}
+}
+
+// A transfer away from a leader with faulty links must not wait for the delay of one for rank.
+func TestAbortedTransferForBrokenLinksIsRepeated(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	var remainingLossCount atomic.Int32
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = 1 }, Observe: newTransferDropper(1, &remainingLossCount)}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		getStatus := func() *wire.RaftGroupStatus { return getConsensusStatus(cluster.Meta[0]).Groups[1] }
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "meta2", getStatus().Leader)
+		expectedTerm := getStatus().Term + 1
+		remainingLossCount.Store(2)
+		var writers sync.WaitGroup
+		endTime := time.Now().Add(15 * time.Second)
+		for index := range 8 {
+			host := fmt.Sprint("writer", index)
+			volume := cluster.OpenVolume(host)
+			file := clienttest.CreateInode(t, volume, format.RootID, host, namespace.NewInode{}).ID
+			cluster.Net.Partition([]string{host}, []string{"meta2"})
+			writers.Go(func() {
+				for ; time.Now().Before(endTime); time.Sleep(20 * time.Millisecond) {
+					assert.NoError(t, volume.WriteAt(t.Context(), file, []byte{1}, 0))
+				}
+			})
+		}
+		writers.Wait()
+		require.Negative(t, remainingLossCount.Load())
+		require.NotEqual(t, "meta2", getStatus().Leader)
+		require.Equal(t, expectedTerm, getStatus().Term, "the leader must change once")
 	})
 }

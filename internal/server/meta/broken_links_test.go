@@ -82,24 +82,32 @@ func TestShardsWorkIfClusterGroupLeaderLacksLinks(t *testing.T) {
 			t.Run(fmt.Sprint(serverCount, "/", direction), func(t *testing.T) {
 				t.Parallel()
 				runWithLinkFixture(t, serverCount, func(t *testing.T, f *linkFixture) {
+					expectedTerm := f.getClusterGroupStatus().Term
 					f.breakLinksOfMeta1(direction, peers...)
-					var settledTerm uint64
 					for round := range 40 {
 						f.changeFiles(t, round)
-						if time.Sleep(time.Second); round == 10 {
-							settledTerm = f.getClusterGroupStatus().Term
-						}
+						time.Sleep(time.Second)
 					}
 					require.NoError(t, newOperator(t, f.cluster).RotateKey(t.Context(), simcluster.VolumeName), "every shard must apply the new key epoch")
-					require.Equal(t, settledTerm, f.getClusterGroupStatus().Term, "the leader must not change again")
+					require.Equal(t, expectedTerm, f.getClusterGroupStatus().Term, "the leader must not change")
 
 					f.cluster.Net.Heal()
 					time.Sleep(30 * time.Second)
-					require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+					f.requireIndependenceOfProxy(t, expectedTerm)
 				})
 			})
 		}
 	}
+}
+
+// requireIndependenceOfProxy checks that meta1 has kept its term, and serves the shards without meta2, which was its proxy.
+func (f *linkFixture) requireIndependenceOfProxy(t *testing.T, expectedTerm uint64) {
+	require.Equal(t, expectedTerm, f.getClusterGroupStatus().Term, "the leader must not change")
+	f.cluster.Meta[1].Crash()
+	f.changeFiles(t, 40)
+	status := getConsensusStatus(f.cluster.Meta[0]).Groups[format.ClusterGroup]
+	require.Equal(t, "meta1", status.Leader)
+	require.Equal(t, expectedTerm, status.Term, "the links must be direct again")
 }
 
 func (f *linkFixture) setLinkFaults(servers, peers []string, faults simnet.Faults) {
@@ -118,18 +126,18 @@ func TestShardsWorkIfClusterGroupLeaderHasSlowLinks(t *testing.T) {
 			t.Parallel()
 			runWithLinkFixture(t, 5, func(t *testing.T, f *linkFixture) {
 				leader, peers := []string{"meta1"}, []string{"meta3", "meta4", "meta5"}
+				expectedTerm := f.getClusterGroupStatus().Term
 				f.setLinkFaults(leader, peers, faults)
 				time.Sleep(20 * time.Second)
-				settledTerm := f.getClusterGroupStatus().Term
 				for round := range 40 {
 					f.changeFiles(t, round)
 					time.Sleep(time.Second)
 				}
-				require.Equal(t, settledTerm, f.getClusterGroupStatus().Term, "the leader must not change again")
+				require.Equal(t, expectedTerm, f.getClusterGroupStatus().Term, "the leader must not change")
 
 				f.setLinkFaults(leader, peers, simnet.Faults{})
 				time.Sleep(5 * time.Minute)
-				require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
+				f.requireIndependenceOfProxy(t, expectedTerm)
 			})
 		})
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
 // submitCall completes the replies of a file's queue.
@@ -27,7 +29,7 @@ func (s *Server) handleSubmit(call rpc.Call[wire.SubmitResponse], request *wire.
 		return
 	}
 	c := &submitCall{Call: call, server: s, target: target, request: request}
-	if _, isLeader := target.group.Leadership(); isLeader && !target.needsRecallBeforeSubmit(request) &&
+	if _, isLeader := target.group.Leadership(); isLeader && !target.needsRecallBeforeSubmit(request) && !c.mayLackGeneration() &&
 		(request.AttributeVersion == 0 || s.features.HasLevelWithoutWaiting(format.FeatureLevel3)) &&
 		target.queues.FindShareWait(request.GetQueued().GetOperation()) == nil {
 		c.enterQueue()
@@ -53,10 +55,25 @@ func (c *submitCall) awaitAdmission(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.mayLackGeneration() {
+		if err := c.target.group.Read(ctx, c.checkGeneration); err != nil {
+			return err
+		}
+	}
 	if err := c.server.awaitShare(ctx, c.target, c.request); err != nil {
 		return err
 	}
 	return c.target.recallBeforeSubmit(ctx, c.request)
+}
+
+// mayLackGeneration does not block. A recovery ends the term, and with it the queue, so the result holds until the commit.
+func (c *submitCall) mayLackGeneration() bool {
+	return c.request.RequiredGeneration != 0 && c.target.getRecoveryNumber() != 0 && c.target.group.TryReadLocal(c.checkGeneration) != nil
+}
+
+func (c *submitCall) checkGeneration(reader kv.Reader) error {
+	key := content.FileKey{Volume: format.VolumeID(c.request.Volume), File: format.FileID(c.request.File)}
+	return content.CheckRequiredGeneration(reader, key, c.request.RequiredGeneration)
 }
 
 func (c *submitCall) enterQueue() {

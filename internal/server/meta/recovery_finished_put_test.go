@@ -37,6 +37,8 @@ type laggingShardScenario struct {
 	dropsAppends atomic.Bool
 	// isShardPinned keeps commits from changing contentShard.
 	isShardPinned atomic.Bool
+	// onCommit, unless it is nil, runs at the arrival of each commit.
+	onCommit atomic.Pointer[func()]
 }
 
 func runWithLaggingShard(t *testing.T, test func(s *laggingShardScenario)) {
@@ -47,6 +49,9 @@ func runWithLaggingShard(t *testing.T, test func(s *laggingShardScenario)) {
 	options.Observe = func(server *simcluster.Node, caller rpc.Peer, request rpc.Message) {
 		switch request := request.(type) {
 		case *wire.CommitRequest:
+			if onCommit := s.onCommit.Load(); onCommit != nil {
+				(*onCommit)()
+			}
 			if !s.isShardPinned.Load() {
 				s.contentShard.Store(format.GetFileShard(format.FileID(request.File), laggingShardCount))
 			}
@@ -73,9 +78,7 @@ func (s *laggingShardScenario) isolateReplica() {
 
 func (s *laggingShardScenario) loseMajority() {
 	time.Sleep(5 * time.Second)
-	for _, node := range s.cluster.Meta {
-		node.Crash()
-	}
+	s.crashMetadataServers()
 	s.dropsAppends.Store(false)
 	s.forceRejoin(s.cluster.Meta[1:])
 }

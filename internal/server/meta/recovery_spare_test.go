@@ -41,12 +41,23 @@ func (s *laggingShardScenario) prepareSpareFile(isInNameShard bool) func() (stri
 
 // The file is created in the lost period, but its empty contents were committed before it.
 func TestFileFromSpareWithLostWritesReplacesNoOtherFile(t *testing.T) {
+	t.Run("EdgeBlockKept", func(t *testing.T) { testFileFromSpareWithLostWrites(t, false) })
+	t.Run("EdgeBlockDeleted", func(t *testing.T) { testFileFromSpareWithLostWrites(t, true) })
+}
+
+// A write needs the edge block that the lost commit has superseded, which storage servers delete after a few seconds.
+func testFileFromSpareWithLostWrites(t *testing.T, isEdgeBlockDeleted bool) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
 		s.createInOtherShard(simcluster.VolumeName, "file", []byte("old"))
 		createFile := s.prepareSpareFile(false)
 		s.isolateReplica()
 		name, id := createFile()
 		require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
+		if isEdgeBlockDeleted {
+			time.Sleep(time.Minute)
+		} else {
+			s.crashMetadataServers()
+		}
 		s.loseMajority()
 		time.Sleep(time.Minute)
 
@@ -58,12 +69,11 @@ func TestFileFromSpareWithLostWritesReplacesNoOtherFile(t *testing.T) {
 		require.NoError(s, err)
 		require.Equal(s, "old", string(contents))
 
-		// A write needs the edge block, which the lost commit has superseded. Storage may have deleted it since.
-		if err := s.volume.WriteAt(s.Context(), id, []byte("new"), 0); err != nil {
-			require.ErrorIs(s, err, blindfs.ErrDataMissing)
+		if isEdgeBlockDeleted {
+			require.ErrorIs(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0), blindfs.ErrDataMissing)
 			require.NoError(s, s.volume.Truncate(s.Context(), id, 0))
-			require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
 		}
+		require.NoError(s, s.volume.WriteAt(s.Context(), id, []byte("new"), 0))
 		require.NoError(s, volume.Rename(s.Context(), "unused", "file"))
 		contents, err = volume.ReadFile(s.Context(), "file")
 		require.NoError(s, err)

@@ -177,9 +177,12 @@ func (s *recoveryScenario) forceRejoin(lost []*simcluster.Node, absent ...*simcl
 	for _, node := range running {
 		node.Start()
 	}
+	// The pool of s.admin may still report a dial that has failed during the outage.
+	pool := rpc.NewPool(s.cluster.NewClientConfig(fmt.Sprint("rejoin", time.Now().UnixNano())).Network)
+	defer pool.Close()
 	for _, index := range s.random.Perm(len(running)) {
 		time.Sleep(time.Duration(s.random.IntN(1000)) * time.Millisecond)
-		_, err := wire.ForceRejoin.Call(s.Context(), s.admin.Pool(), running[index].GetAddress(), request)
+		_, err := wire.ForceRejoin.Call(s.Context(), pool, running[index].GetAddress(), request)
 		require.NoError(s, err)
 	}
 	time.Sleep(30 * time.Second)

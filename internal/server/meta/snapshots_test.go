@@ -51,7 +51,7 @@ func (f snapshotFixture) placeHold(t *testing.T, info *wire.SnapshotInfo) *wire.
 }
 
 func (f snapshotFixture) setSchedule(t *testing.T, keepCount uint32) {
-	_, err := session.CallCluster(t.Context(), f.administrator.Client, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: f.volumeID, IntervalSeconds: 60, KeepCount: keepCount})
+	err := f.administrator.SetSnapshotSchedule(t.Context(), &wire.SnapshotSchedule{Volume: f.volumeID, IntervalSeconds: 60, KeepCount: keepCount})
 	require.NoError(t, err)
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -75,6 +76,7 @@ func TestPutIsCheckedAgainstNewestMap(t *testing.T) {
 }
 
 func TestDeferredPutKeepsItsBytesWhileOthersArrive(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // A sync.Pool hides one value from other processors.
 	runCluster(t, 3, nil, func(c *testCluster) {
 		file, server := c.createFile(0), c.servers["s0"]
 		put := c.newPut(file, 0, 2)
@@ -86,7 +88,14 @@ func TestDeferredPutKeepsItsBytesWhileOthersArrive(t *testing.T) {
 
 		result := make(chan error, 1)
 		wire.Put.Start(c.pool, "s0:1", put, 0, func(_ *wire.PutResponse, err error) { result <- err })
-		for range 20 { // These reuse whatever buffer is released.
+		time.Sleep(10 * time.Millisecond)
+		require.False(c, server.deferredBytes.TryAcquire(maxDeferredBytes), "the put must be waiting")
+		for range 100 { // This clears every released buffer of the put's size.
+			buffer := rpc.AcquireBuffer(put.SizeVT())
+			clear(buffer.GetBytes()[:put.SizeVT()])
+			defer buffer.Release()
+		}
+		for range 20 {
 			other := c.newPut(file, 0, 2)
 			other.PlacementEpoch = older.Epoch
 			c.putOn(other, "s0")

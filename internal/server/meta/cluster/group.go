@@ -87,6 +87,33 @@ func storeRole(tx kv.Writer, volume *wire.Volume, approval *wire.Approval) {
 
 func isExpandedRole(value []byte) bool { return len(value) == 2 }
 
+// checkSignersNotDenied keeps a person who is denied in one of a group's volumes from giving other names access to it.
+// group may be an ordinary volume. Every volume with a denied name has an expanded role.
+func checkSignersNotDenied(reader kv.Reader, group *wire.Volume, devices []device, isOwnPerson bool) (err error) {
+	if len(group.GroupKey) == 0 || isOwnPerson {
+		return nil
+	}
+	var signerNames []string
+	for _, d := range devices {
+		signerName := findApproval(reader, group.Id, d.Signer).GetMemberName()
+		if findApproval(reader, group.Id, d.DeviceKey) == nil && !slices.Contains(signerNames, signerName) {
+			signerNames = append(signerNames, signerName)
+		}
+	}
+	if len(signerNames) == 0 {
+		return nil
+	}
+	visitRoleNames(reader, [][]byte{group.GroupKey}, "", isExpandedRole, func(volumeName string) bool {
+		for _, signerName := range signerNames {
+			if slices.Contains(findVolumeByName(reader, volumeName).GetDeniedNames(), signerName) {
+				err = errcode.New(errcode.PermissionDenied, "%q is denied in volume %q, so another administrator of %q must add people", signerName, volumeName, group.Name)
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
 // handleListMissingGrants names to a member only its own keyrings, and the volumes of its own groups.
 func (s *service) handleListMissingGrants(ctx context.Context, peer rpc.Peer, request *wire.ListMissingGrantsRequest) (*wire.ListMissingGrantsResponse, error) {
 	if len(request.DeviceKey) != ed25519.PublicKeySize || len(request.ApprovedDeviceKey)%ed25519.PublicKeySize != 0 ||

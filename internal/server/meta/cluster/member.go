@@ -252,7 +252,7 @@ func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, pe
 	if err == nil { // Only a grant that has lost a race is refused after it was logged.
 		err = s.group.Read(ctx, func(reader kv.Reader) error {
 			if volume := findVolume(reader, request.Volume); volume != nil {
-				return checkRecipients(reader, volume, devices)
+				return cmp.Or(checkRecipients(reader, volume, devices), checkSignersNotDenied(reader, volume, devices, request.IsOwnPerson))
 			}
 			return nil
 		})

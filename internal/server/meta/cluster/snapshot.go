@@ -87,6 +87,11 @@ func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 
 // applySnapshotCommand returns the snapshot that the command concerns, if any.
 func applySnapshotCommand(tx *auditWriter, command *wire.SnapshotCommand) (*wire.SnapshotInfo, error) {
+	if command.IsByOperator {
+		if err := checkOperatorCommand(tx, command); err != nil {
+			return nil, err
+		}
+	}
 	freezeTimeNs := command.FreezeTimeNs
 	switch command := command.Command.(type) {
 	case *wire.SnapshotCommand_Begin:
@@ -227,8 +232,8 @@ func (s *service) proposeSnapshotCommand(ctx context.Context, origin *rpc.Mutati
 }
 
 func (s *service) handleDeleteSnapshot(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, reference *wire.SnapshotReference) (*wire.Empty, error) {
-	_, err := s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Delete{Delete: reference}})
-	return &wire.Empty{}, err
+	command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Delete{Delete: reference}}
+	return &wire.Empty{}, s.proposeRetentionCommand(ctx, origin, peer, reference.Volume, &reference.DeviceProof, command)
 }
 
 func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *wire.ListSnapshotsRequest) (*wire.ListSnapshotsResponse, error) {

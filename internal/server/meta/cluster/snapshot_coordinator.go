@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -43,7 +44,11 @@ func (s *service) handleCreateSnapshot(ctx context.Context, origin *rpc.Mutation
 	if strings.ContainsAny(request.Name, ":/") || request.Name[0] == '.' {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot name %q contains ':' or '/', or starts with '.'", request.Name)
 	}
-	return s.createSnapshot(ctx, origin, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: &wire.SnapshotInfo{Name: request.Name, Token: request.Token}})
+	info := &wire.SnapshotInfo{Name: request.Name, Token: request.Token}
+	if !peer.IsMember && s.features.HasLevel(format.FeatureLevel3) {
+		info.CreatedBy = peer.Name
+	}
+	return s.createSnapshot(ctx, origin, peer.Name, &wire.PendingSnapshot{Volume: request.Volume, Info: info})
 }
 
 // createSnapshot makes one attempt. If that fails with a transient error, the caller makes the next.

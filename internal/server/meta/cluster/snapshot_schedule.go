@@ -148,8 +148,8 @@ func (s *service) handleSetSnapshotSchedule(ctx context.Context, origin *rpc.Mut
 	if schedule.IntervalSeconds < minIntervalSeconds || schedule.IntervalSeconds%60 != 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "interval is %d s, expected a positive number of minutes", schedule.IntervalSeconds)
 	}
-	_, err := s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_SetSchedule{SetSchedule: schedule}})
-	return &wire.Empty{}, err
+	command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_SetSchedule{SetSchedule: schedule}}
+	return &wire.Empty{}, s.proposeRetentionCommand(ctx, origin, peer, schedule.Volume, &schedule.DeviceProof, command)
 }
 
 // scheduler finds the due schedules during one term.

@@ -102,7 +102,7 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {
 	isPurged, err := s.authorizeDeletion(ctx, peer, request.Volume)
 	if err == nil && !isPurged && request.Purge && !peer.IsMember && s.features.HasLevel(format.FeatureLevel3) {
-		err = s.checkDeviceProof(request)
+		err = s.checkDeviceProof(request.Volume, request.DeviceProof)
 	}
 	request.DeviceProof = nil // A reader of the log could use it again.
 	switch {
@@ -117,13 +117,13 @@ func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, p
 }
 
 // checkDeviceProof follows a linearizable read. Like any signature, the proof also counts while the members are suspended.
-func (s *service) checkDeviceProof(request *wire.EndDeletionRequest) error {
-	deviceKey, err := chain.VerifyDeviceProof(request.Volume, request.DeviceProof)
+func (s *service) checkDeviceProof(volumeID uint64, proof []byte) error {
+	deviceKey, err := chain.VerifyDeviceProof(volumeID, proof)
 	if err != nil {
 		return err
 	}
 	return s.group.ReadLocal(func(reader kv.Reader) error {
-		if volume := findVolume(reader, request.Volume); volume != nil {
+		if volume := findVolume(reader, volumeID); volume != nil {
 			return checkSigner(reader, volume, deviceKey)
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -90,6 +91,7 @@ func (q *queue) newLookup(batch []*entry) *wire.LookupRequest {
 // takeBatch moves entries from the head of the queue to q.taken: one solo entry, or as many others as fit.
 func (q *queue) takeBatch(reader kv.Reader) []*entry {
 	var size int64
+	var generation uint64
 	operationLimit := q.getBatchOperationLimit()
 	getModeVersion := sync.OnceValue(func() uint64 { return q.coordinator.shard.GetModeVersion(reader, q.key) })
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
@@ -100,7 +102,7 @@ func (q *queue) takeBatch(reader kv.Reader) []*entry {
 		if version := e.request.AttributeVersion; version != 0 && version < getModeVersion() {
 			e.isCombiningDisabled = true // Only its client can check the mode again.
 		}
-		if e.isAnswered || q.removeIfFinished(reader, e) || q.deferIfUnsealed(e) {
+		if e.isAnswered || q.removeIfFinished(reader, e, &generation) || q.deferIfUnsealed(e) {
 			continue
 		}
 		if !e.isCombiningDisabled && e.hasAccessChanged() {
@@ -119,13 +121,17 @@ func (q *queue) takeBatch(reader kv.Reader) []*entry {
 	return q.taken
 }
 
-func (q *queue) removeIfFinished(reader kv.Reader, e *entry) bool {
+// removeIfFinished caches the plaintext generation that reader shows in generation, which starts as 0.
+func (q *queue) removeIfFinished(reader kv.Reader, e *entry, generation *uint64) bool {
 	operation := e.request.Queued.Operation
 	switch state, result := session.GetOutcome(reader, operation); state {
 	case session.Pending:
 		return false
 	case session.Applied:
-		q.removeEntry(e, &wire.SubmitResponse{Applied: true, SealedResult: result}, nil)
+		if *generation == 0 {
+			*generation = content.GetPlaintextGeneration(reader, q.key)
+		}
+		q.removeEntry(e, &wire.SubmitResponse{Applied: true, SealedResult: result, AppliedGeneration: *generation}, nil)
 	default:
 		q.removeEntry(e, nil, errcode.New(errcode.SessionExpired, "operation %d of session %d is finished", operation.Sequence, operation.Session))
 	}

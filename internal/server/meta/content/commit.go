@@ -27,7 +27,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 	if duplicate {
-		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result}, nil
+		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result, AppliedGeneration: GetPlaintextGeneration(b.tx, key)}, nil
 	}
 
 	b.commitEditor = b.editFile(key)
@@ -35,8 +35,8 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.openForCommit(request); err != nil {
 		return nil, err
 	}
-	if required := request.RequiredGeneration; required != 0 && !IncludesVersion(buildHistory(e.record), &wire.ContentsVersion{Generation: required}) {
-		return nil, errcode.New(errcode.DataMissing, "force-rejoin has lost generation %d of file %s, which this client wrote; open the file with O_TRUNC or remove it, and write it again", required, key.File)
+	if err := checkRequiredGeneration(e.record, key, request.RequiredGeneration); err != nil {
+		return nil, err
 	}
 	if err := e.checkNotFrozen(); err != nil {
 		return nil, err

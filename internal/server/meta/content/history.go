@@ -42,6 +42,27 @@ func IncludesVersion(history *wire.ContentsHistory, version *wire.ContentsVersio
 		!slices.ContainsFunc(history.GetSkippedGenerations(), isSkipped)
 }
 
+// GetPlaintextGeneration returns the generation of a file's last change of plaintext, or 0 if it has no state.
+func GetPlaintextGeneration(reader kv.Reader, key FileKey) uint64 {
+	state := loadRecord(reader, key).State
+	return state.GetGeneration() - state.GetResealCount()
+}
+
+// CheckRequiredGeneration fails with DataMissing if the file exists and lacks the generation required, which may be 0.
+func CheckRequiredGeneration(reader kv.Reader, key FileKey, required uint64) error {
+	if record := loadRecord(reader, key); record.State != nil && !record.Deleted {
+		return checkRequiredGeneration(record, key, required)
+	}
+	return nil
+}
+
+func checkRequiredGeneration(record *wire.FileRecord, key FileKey, required uint64) error {
+	if required != 0 && !IncludesVersion(buildHistory(record), &wire.ContentsVersion{Generation: required}) {
+		return errcode.New(errcode.DataMissing, "force-rejoin has lost generation %d of file %s, which this client wrote; open the file with O_TRUNC or remove it, and write it again", required, key.File)
+	}
+	return nil
+}
+
 // LacksVersion reports whether a file exists, is not marked incomplete yet, and lacks a commit up to version.
 func LacksVersion(reader kv.Reader, key FileKey, version *wire.ContentsVersion) bool {
 	return GetState(reader, key) != nil && !IncludesVersion(GetHistory(reader, key), version)
