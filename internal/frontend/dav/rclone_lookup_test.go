@@ -34,19 +34,6 @@ func (s *testServer) requireOverwriteRefused(path string) {
 	require.Equal(s, formatFileTag(expected), formatFileTag(actual))
 }
 
-func TestRcloneOverwritesNoFileWithoutChecksum(t *testing.T) {
-	runWithSimulatedServer(t, func(s *testServer) {
-		file, err := s.volume.Create(s.Context(), "/disk.img")
-		require.NoError(s, err)
-		require.NoError(s, file.Truncate(2<<30))
-		require.NoError(s, file.Close())
-		s.requireStatus(http.StatusForbidden, "PROPFIND", "/disk.img", owncloudQuery, "User-Agent", rcloneAgent)
-		s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/disk.img", owncloudQuery, "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-		s.requireOverwriteRefused("/disk.img")
-		s.requireStatus(http.StatusNoContent, "PUT", "/disk.img", "new", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-	})
-}
-
 func TestRcloneWithoutVendorOverwritesNoFile(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		for _, describedPath := range []string{"/", "/report"} {
@@ -119,7 +106,7 @@ func TestOverwriteAfterAnotherRclonesListingIsRestorable(t *testing.T) {
 }
 
 // After a failed listing of its destination, rclone 1.73 uploads every file, despite --ignore-existing or --update.
-func TestOverwriteAfterFailedListingIsRefusedOrRestorable(t *testing.T) {
+func TestOverwriteAfterListingWithoutVendorIsRefused(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
 		s.requireStatus(http.StatusCreated, "PUT", "/report", "kept")
 		s.listForRclone(http.StatusForbidden, "")
@@ -128,11 +115,6 @@ func TestOverwriteAfterFailedListingIsRefusedOrRestorable(t *testing.T) {
 		require.Equal(s, http.StatusConflict, s.sendAsRclone("DELETE", "/report")) // This is rclone's cleanup.
 		s.requireContent("/report", "kept")
 		s.requireStatus(http.StatusCreated, "PUT", "/disk.img", "", "User-Agent", rcloneAgent, modifyTimeHeader, "")
-
-		require.NoError(s, s.volume.Truncate(s.Context(), "/disk.img", 2<<30))
-		s.listForRclone(http.StatusForbidden, owncloudQuery)
-		s.sendAsRclone("PUT", "/report")
-		s.requireRestorable("/report", "kept")
 	})
 }
 

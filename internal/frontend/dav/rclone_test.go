@@ -215,7 +215,14 @@ func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
 		s.listForRclone(http.StatusForbidden, owncloudQuery)
 		<-s.startRequest("PUT", "/kept", strings.NewReader("other"), "User-Agent", rcloneAgent, modifyTimeHeader, "1000")
 		knownbug.ExpectFailure(t, "dav7", func(t require.TestingT) { require.Equal(t, "kept", s.readIfExists("/kept")) })
-		require.NoError(t, writer.Remove(t.Context(), "/kept"))
+		s.requireRestorable("/kept", "kept")
+		entries, err := writer.ReadDir(t.Context(), "/")
+		require.NoError(t, err)
+		for _, entry := range entries {
+			if entry.Name() != "report" {
+				require.NoError(t, writer.Remove(t.Context(), entry.Name()))
+			}
+		}
 
 		s.requireRefusedWithoutChecksum("/report", "damaged")
 	})

@@ -66,7 +66,8 @@ func TestClientIsRefusedAfterLossOfCombinedWrite(t *testing.T) {
 		require.NoError(s, s.volume.Truncate(s.Context(), file, 0)) // Another client replaces the block that storage has deleted.
 		s.keepCombinerBusy(file, func() {
 			for range 3 {
-				require.ErrorContains(s, volume.WriteAt(s.Context(), file, []byte("N"), 2), "which this client wrote")
+				_, err := volume.Append(s.Context(), file, []byte("N")) // An append always enters the queue.
+				require.ErrorContains(s, err, "which this client wrote")
 			}
 			require.NoError(s, volume.Truncate(s.Context(), file, 0))
 			require.NoError(s, volume.WriteAt(s.Context(), file, []byte("N"), 2))
