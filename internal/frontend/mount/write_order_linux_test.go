@@ -58,7 +58,8 @@ func testRacingOverwritesAreSerial(f *fixture, write positionalCall) {
 	const size = 4 * requestSize
 	var wholeCount int
 	for range 10 {
-		f.writeFile(f.onA("file"), repeatByte('.', size))
+		suffix := repeatByte('.', os.Getpagesize()) // A call that could extend the file would hold the inode's lock alone.
+		f.writeFile(f.onA("file"), repeatByte('.', size)+suffix)
 		var byteCounts [2]int
 		var writers errgroup.Group
 		for index, call := range []positionalCall{write, unix.Pwrite} {
@@ -66,7 +67,8 @@ func testRacingOverwritesAreSerial(f *fixture, write positionalCall) {
 			writers.Go(func() (err error) { byteCounts[index], err = call(descriptor, data, 0); return err })
 		}
 		require.NoError(f, writers.Wait())
-		contents := readFile(f.T, f.onB("file"))
+		contents, hasSuffix := strings.CutSuffix(readFile(f.T, f.onB("file")), suffix)
+		require.True(f, hasSuffix)
 		require.Equal(f, size, strings.Count(contents, contents[:1]), "byteCounts: %v", byteCounts)
 		require.Equal(f, size, byteCounts[contents[0]-'a'])
 		if byteCounts == [2]int{size, size} {
