@@ -12,9 +12,12 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
+const allVolumesUsage = "show each volume that this device can access as a directory"
+
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
 	var profileAddress string
+	var hasAllVolumes bool
 	command := &cobra.Command{
 		Use:   "mount MOUNTPOINT",
 		Short: "Mount a volume with FUSE (Linux)",
@@ -25,7 +28,7 @@ unreachable, calls block. With --timeout or a configured timeout, they fail with
 
 The mount reads the size and flags of each call from its caller. If it may not trace callers, as for a user other than
 root under Yama, it does not start, and prints the command that does. The unit blindfs-mount@USER has that right too.`,
-		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --write-back ~/work",
+		Example: "  blindfs mount /mnt/blindfs &\n  blindfs mount --volume matter-17 --allow-other /mnt/matter-17\n  blindfs mount --all-volumes --write-back ~/matters",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -35,10 +38,12 @@ root under Yama, it does not start, and prints the command that does. The unit b
 					return err
 				}
 			}
-			return runMount(command.Context(), app, arguments[0], options)
+			return runMount(command.Context(), app, arguments[0], options, hasAllVolumes)
 		},
 	}
 	command.Flags().StringVar(&options.VolumeName, "volume", "", "`name` of the volume (default: as configured)")
+	command.Flags().BoolVar(&hasAllVolumes, "all-volumes", false, allVolumesUsage)
+	command.MarkFlagsMutuallyExclusive("volume", "all-volumes")
 	command.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let other users access the mount, subject to file modes")
 	command.Flags().Func("owner", "show every file as owned by this `UID:GID`, for machines whose users have different IDs", func(text string) (err error) {
 		options.Owner, err = mount.ParseOwner(text)
@@ -54,7 +59,7 @@ root under Yama, it does not start, and prints the command that does. The unit b
 	return command
 }
 
-func runMount(ctx context.Context, app *application, mountpoint string, options mount.Options) error {
+func runMount(ctx context.Context, app *application, mountpoint string, options mount.Options, hasAllVolumes bool) error {
 	file, config, err := app.loadClientConfig()
 	if err != nil {
 		return err
@@ -77,12 +82,17 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 	}
 	defer session.Close()
 
-	options.VolumeName = cmp.Or(options.VolumeName, file.Volume)
-	volume, err := session.Volume(startupContext, options.VolumeName)
-	if err != nil {
-		return err
+	var server *mount.Server
+	if hasAllVolumes {
+		options.VolumeName = "all-volumes"
+		server, err = mount.MountDrive(startupContext, session, mountpoint, options)
+	} else {
+		options.VolumeName = cmp.Or(options.VolumeName, file.Volume)
+		var volume *vfs.Volume
+		if volume, err = session.Volume(startupContext, options.VolumeName); err == nil {
+			server, err = mount.Mount(startupContext, volume.Inodes(), mountpoint, options)
+		}
 	}
-	server, err := mount.Mount(startupContext, volume.Inodes(), mountpoint, options)
 	if err != nil {
 		return err
 	}

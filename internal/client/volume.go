@@ -62,10 +62,13 @@ func (v *Volume) EnsureSession(ctx context.Context) error {
 // The caller calls disable before it closes the client.
 func (v *Volume) EnableSessionRecovery() (disable func()) {
 	v.opened.SetRecoveryEnabled(true)
-	return func() {
-		v.opened.SetRecoveryEnabled(false)
-		v.ReleaseRetention()
-	}
+	return v.DisableSessionRecovery
+}
+
+// DisableSessionRecovery is the result of EnableSessionRecovery.
+func (v *Volume) DisableSessionRecovery() {
+	v.opened.SetRecoveryEnabled(false)
+	v.ReleaseRetention()
 }
 
 // EnableReadLeases lets repeated reads of names, attributes and cached blocks go without a request. They stay

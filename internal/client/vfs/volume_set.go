@@ -77,6 +77,17 @@ func (s *VolumeSet) GetCapacity(ctx context.Context) (BlockCapacity, error) {
 	return s.session.GetClusterCapacity(ctx)
 }
 
+// DisableSessionRecovery undoes Inodes.EnableSessionRecovery in all open volumes. It precedes the Close of the client.
+func (s *VolumeSet) DisableSessionRecovery() {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.byID {
+		calls.Go(entry.volume.tree.DisableSessionRecovery)
+	}
+}
+
 // Open returns the volume that has the directory entryName now. It fails with NotFound only if List would omit the name.
 // For an open volume it costs one Stat of the root, which a read lease can answer.
 func (s *VolumeSet) Open(ctx context.Context, entryName string) (*VolumeReference, error) {

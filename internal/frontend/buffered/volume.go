@@ -70,6 +70,15 @@ type Volume struct {
 
 // New returns a Volume that writes through unless isWriteBack is set. The caller closes it.
 func New(volume *vfs.Inodes, isWriteBack bool) *Volume {
+	v := NewLazy(volume, isWriteBack)
+	for _, limit := range v.spaceLimits {
+		limit.refreshLimit(v.lifetime)
+	}
+	return v
+}
+
+// NewLazy is New, but leaves the query for free space to the first write.
+func NewLazy(volume *vfs.Inodes, isWriteBack bool) *Volume {
 	v := &Volume{
 		Inodes:           volume,
 		isWriteBack:      isWriteBack,
@@ -84,10 +93,12 @@ func New(volume *vfs.Inodes, isWriteBack bool) *Volume {
 		v.spaceLimits = v.newSpaceLimits()
 	}
 	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
-	for _, limit := range v.spaceLimits {
-		limit.refreshLimit(v.lifetime)
-	}
 	return v
+}
+
+// HasFailures reports whether a failed commit still affects a later call or Close.
+func (v *Volume) HasFailures() bool {
+	return v.incompleteFiles.Len() > 0 || v.sourceFailures.Len() > 0 || v.unreportedLoss.Load() != nil
 }
 
 // Close commits the changes of the Files that are still open, and stops when ctx ends. It also fails after RecordUnreportedLoss.

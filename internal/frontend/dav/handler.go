@@ -1,4 +1,4 @@
-// Package dav serves a volume over WebDAV (RFC 4918, classes 1 and 2) to programs on the same machine.
+// Package dav serves a volume, or all volumes of a device (drive.go), over WebDAV (RFC 4918, classes 1 and 2) to programs on the same machine.
 //
 // It guarantees that:
 //   - A PUT, and a COPY or MOVE of a file onto a file, replace the destination atomically or not at all.
@@ -45,14 +45,20 @@ const (
 	allowedMethods = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH, LOCK, UNLOCK"
 )
 
-type handler struct {
-	volume    *vfs.Volume
+// server has what the volumes of one listener share.
+type server struct {
 	password  string
 	logger    *slog.Logger
 	transfers *semaphore.Weighted
 	// readAheadSlots has maxReadAheadCount slots.
 	readAheadSlots *semaphore.Weighted
 	bodyBudget     bodyBudget
+	// routeVolume sets the volume of a request and serves it.
+	routeVolume func(*exchange) error
+}
+
+// volumeRecords is what the requests for one volume leave for later ones.
+type volumeRecords struct {
 	cachedCapacity atomic.Pointer[capacityReport]
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
@@ -69,8 +75,11 @@ type handler struct {
 
 // exchange is one authenticated request and its response.
 type exchange struct {
-	*handler
-	// volume is set by routeRequest.
+	*server
+	*volumeRecords
+	// prefix is the path of the volume's root in URLs, without the final slash. No other field includes it.
+	prefix string
+	// volume is completed by routeRequest.
 	volume   routedVolume
 	ctx      context.Context
 	request  *http.Request
@@ -112,13 +121,25 @@ type exchange struct {
 // NewHandler returns a handler that serves volume to UserName with password, by Basic authentication.
 // Serve it with httpserver.Serve on a loopback address, which refuses DNS rebinding.
 func NewHandler(volume *vfs.Volume, password string, logger *slog.Logger) http.Handler {
-	return &handler{
-		volume: volume, password: password, logger: logger,
-		transfers: semaphore.NewWeighted(maxTransferCount), bodyBudget: newBodyBudget(),
-		readAheadSlots: semaphore.NewWeighted(maxReadAheadCount), cachedChecksums: newCache[checksums](maxCachedChecksums),
+	records := newVolumeRecords()
+	return newServer(password, logger, func(e *exchange) error {
+		e.volume.Volume, e.volumeRecords = volume, records
+		return e.serveMethod()
+	})
+}
+
+func newServer(password string, logger *slog.Logger, routeVolume func(*exchange) error) *server {
+	return &server{
+		password: password, logger: logger, routeVolume: routeVolume, bodyBudget: newBodyBudget(),
+		transfers: semaphore.NewWeighted(maxTransferCount), readAheadSlots: semaphore.NewWeighted(maxReadAheadCount),
+	}
+}
+
+func newVolumeRecords() *volumeRecords {
+	return &volumeRecords{
+		cachedChecksums: newCache[checksums](maxCachedChecksums), failedLookups: newCache[error](maxRcloneRecords),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
-		refusalTimes:  newCache[time.Time](maxRcloneRecords),
-		failedLookups: newCache[error](maxRcloneRecords),
+		refusalTimes: newCache[time.Time](maxRcloneRecords),
 	}
 }
 
@@ -129,7 +150,7 @@ func newCache[Value any](size int) *lru.Cache[string, Value] {
 
 func cleanPath(name string) string { return path.Clean("/" + name) }
 
-func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+func (s *server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	// A browser must neither store a file, nor run its scripts, nor embed it in another site.
 	header := response.Header()
 	header.Set("Cache-Control", "no-store")
@@ -138,20 +159,20 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	header.Set("X-Content-Type-Options", "nosniff")
 
 	userName, password, _ := request.BasicAuth()
-	if userName != UserName || subtle.ConstantTimeCompare([]byte(password), []byte(h.password)) != 1 {
+	if userName != UserName || subtle.ConstantTimeCompare([]byte(password), []byte(s.password)) != 1 {
 		header.Set("WWW-Authenticate", `Basic realm="blindfs"`)
 		http.Error(response, "the user name or password is missing or wrong", http.StatusUnauthorized)
 		return
 	}
 
-	e := &exchange{handler: h, ctx: request.Context(), request: request, response: response, path: cleanPath(request.URL.Path)}
-	err := e.serveMethod()
+	e := &exchange{server: s, ctx: request.Context(), request: request, response: response, path: cleanPath(request.URL.Path)}
+	err := s.routeVolume(e)
 	if err == nil {
 		return
 	}
 	status := getStatus(err)
 	if (status >= http.StatusInternalServerError || e.hasStartedBody) && e.ctx.Err() == nil {
-		h.logger.Error("request failed", "method", request.Method, "error", err)
+		s.logger.Error("request failed", "method", request.Method, "error", err)
 	}
 	if e.hasStartedBody {
 		panic(http.ErrAbortHandler) // The client must not take the partial body for a complete one.
@@ -166,15 +187,15 @@ func (e *exchange) serveMethod() (err error) {
 	if e.conditionLists, err = parseIfHeader(e.request.Header.Get("If")); err != nil {
 		return err
 	}
+	if err := e.removeConditionPrefixes(); err != nil {
+		return err
+	}
 	if err := e.routeRequest(); err != nil {
 		return err
 	}
 	switch e.request.Method {
 	case http.MethodOptions:
-		header := e.response.Header()
-		header.Set("Allow", allowedMethods)
-		header.Set("DAV", "1, 2")
-		header.Set("MS-Author-Via", "DAV")
+		e.serveOptions()
 		return nil
 	case http.MethodGet, http.MethodHead:
 		return e.serveGet()
@@ -196,6 +217,13 @@ func (e *exchange) serveMethod() (err error) {
 		return e.serveUnlock()
 	}
 	return newStatusError(http.StatusMethodNotAllowed, "method is %q, expected one of %s", e.request.Method, allowedMethods)
+}
+
+func (e *exchange) serveOptions() {
+	header := e.response.Header()
+	header.Set("Allow", allowedMethods)
+	header.Set("DAV", "1, 2")
+	header.Set("MS-Author-Via", "DAV")
 }
 
 // writeMutationStatus answers a mutation that has created a resource or replaced one.

@@ -18,12 +18,17 @@ func (e *exchange) serveIndex() error {
 	if err != nil {
 		return err
 	}
-	e.hasStartedBody = true
 	for _, info := range infos {
-		target := (&url.URL{Path: path.Join(e.path, info.Name())}).EscapedPath()
-		if _, err := fmt.Fprintf(e.response, "<a href=\"%s\">%s</a><br>\n", html.EscapeString(target), html.EscapeString(info.Name())); err != nil {
+		if err := e.writeIndexEntry(info.Name()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (e *exchange) writeIndexEntry(name string) error {
+	e.hasStartedBody = true
+	target := (&url.URL{Path: path.Join(e.prefix, e.path, name)}).EscapedPath()
+	_, err := fmt.Fprintf(e.response, "<a href=\"%s\">%s</a><br>\n", html.EscapeString(target), html.EscapeString(name))
+	return err
 }

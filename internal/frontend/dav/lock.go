@@ -130,10 +130,10 @@ func (e *exchange) createEmptyFile() error {
 }
 
 func (e *exchange) writeLock(status int, l lock) error {
-	return e.writeXML(status, `<D:prop xmlns:D="DAV:"><D:lockdiscovery>`+l.formatXML()+`</D:lockdiscovery></D:prop>`)
+	return e.writeXML(status, `<D:prop xmlns:D="DAV:"><D:lockdiscovery>`+l.formatXML(e.prefix)+`</D:lockdiscovery></D:prop>`)
 }
 
-func (l lock) formatXML() string {
+func (l lock) formatXML(prefix string) string {
 	lockScope, depth := "exclusive", "0"
 	if l.isShared {
 		lockScope = "shared"
@@ -143,7 +143,7 @@ func (l lock) formatXML() string {
 	}
 	return fmt.Sprintf(`<D:activelock><D:locktype><D:write/></D:locktype><D:lockscope><D:%s/></D:lockscope><D:depth>%s</D:depth>%s`+
 		`<D:timeout>Second-%.0f</D:timeout><D:locktoken><D:href>%s</D:href></D:locktoken><D:lockroot>%s</D:lockroot></D:activelock>`,
-		lockScope, depth, l.ownerXML, max(1, time.Until(l.expiry).Seconds()), l.token, formatHref(l.requestPath))
+		lockScope, depth, l.ownerXML, max(1, time.Until(l.expiry).Seconds()), l.token, formatHref(prefix+l.requestPath))
 }
 
 func (e *exchange) serveUnlock() error {

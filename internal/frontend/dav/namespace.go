@@ -106,7 +106,10 @@ func (e *exchange) parseDestination() (mayOverwrite bool, err error) {
 	case overwrite != "" && overwrite != "T" && overwrite != "F":
 		return false, newStatusError(http.StatusBadRequest, "Overwrite is %q, expected T or F", overwrite)
 	}
-	e.destination = cleanPath(destination.Path)
+	var isInVolume bool
+	if e.destination, isInVolume = e.removePrefix(cleanPath(destination.Path)); !isInVolume {
+		return false, newStatusError(http.StatusBadGateway, "Destination %q is outside the volume %q; download and upload the files, or use 'blindfs cp' or 'blindfs mv'", destination.Path, e.prefix)
+	}
 	if e.volume.root == snapshotsPath || e.volume.snapshot != nil && e.destination == "/" {
 		return false, newStatusError(http.StatusForbidden, "%q cannot be copied to %q", e.path, e.destination)
 	}

@@ -91,7 +91,7 @@ func (e *exchange) servePropfind() error {
 		return err
 	}
 	if info.IsDir() && depth != "0" && depth != "1" {
-		return e.writeXML(http.StatusForbidden, `<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>`)
+		return e.refuseInfiniteDepth()
 	}
 	if query.includesAll || query.hasName("lockdiscovery") {
 		if _, err := e.loadLocks(); err != nil {
@@ -123,6 +123,10 @@ func (e *exchange) servePropfind() error {
 	}
 	e.clearFailedLookup(e.path)
 	return e.writeXML(http.StatusMultiStatus, multistatusEnd)
+}
+
+func (e *exchange) refuseInfiniteDepth() error {
+	return e.writeXML(http.StatusForbidden, `<D:error xmlns:D="DAV:"><D:propfind-finite-depth/></D:error>`)
 }
 
 // appendMultistatus starts the response if necessary.
@@ -238,7 +242,7 @@ func (e *exchange) describeResource(name string, info fs.FileInfo, query propert
 		}
 	}
 	properties, err := e.addChecksums(properties, name, info, query)
-	return formatProperties(name, info, query, properties), err
+	return formatProperties(e.prefix+name, info.IsDir(), query, properties), err
 }
 
 func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties []property) {
@@ -257,19 +261,19 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 		add("getcontenttype", escapeText(getContentType(name)))
 		add("getetag", formatTag(getAttributes(info).ID, getAttributes(info).Generation))
 	}
-	add("displayname", escapeText(strings.TrimPrefix(info.Name(), "/")))
+	add("displayname", escapeText(strings.TrimPrefix(path.Base(e.prefix+name), "/")))
 	add("getlastmodified", info.ModTime().UTC().Format(http.TimeFormat))
 	add("supportedlock", supportedLocksXML)
 	var activeLocks strings.Builder
 	for _, l := range e.locks.listContaining(name, path.Join(e.resolvedPath, name[len(e.path):])) {
-		activeLocks.WriteString(l.formatXML())
+		activeLocks.WriteString(l.formatXML(e.prefix))
 	}
 	add("lockdiscovery", activeLocks.String())
 	return properties
 }
 
 // formatProperties returns a DAV:response with the properties that query selects.
-func formatProperties(name string, info fs.FileInfo, query propertyQuery, properties []property) string {
+func formatProperties(name string, isDirectory bool, query propertyQuery, properties []property) string {
 	var found, missing strings.Builder
 	for _, p := range properties {
 		if query.omitsValues {
@@ -283,7 +287,7 @@ func formatProperties(name string, info fs.FileInfo, query propertyQuery, proper
 			missing.WriteString(formatName(requested))
 		}
 	}
-	if info.IsDir() && name != "/" {
+	if isDirectory && !strings.HasSuffix(name, "/") {
 		name += "/"
 	}
 	return formatResponse(name, formatPropstat(http.StatusOK, found.String())+formatPropstat(http.StatusNotFound, missing.String()))

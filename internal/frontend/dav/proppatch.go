@@ -98,7 +98,7 @@ func (e *exchange) serveProppatch() error {
 		}
 	}
 	propstats := formatPropstat(http.StatusForbidden, refused.String()) + formatPropstat(status, accepted.String())
-	return e.writeXML(http.StatusMultiStatus, multistatusStart+formatResponse(e.request.URL.Path, propstats)+multistatusEnd)
+	return e.writeXML(http.StatusMultiStatus, multistatusStart+formatResponse(e.prefix+e.request.URL.Path, propstats)+multistatusEnd)
 }
 
 // storeProperties replaces the dead properties, and applies e.modifyTime.

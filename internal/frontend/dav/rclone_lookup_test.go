@@ -125,7 +125,7 @@ func TestRcloneGetsNoRemovedFileWithoutChecksum(t *testing.T) {
 		s.requireStatus(http.StatusCreated, "MKCOL", "/inbox", "")
 		s.requireStatus(http.StatusCreated, "PUT", "/inbox/kept", "100")
 		s.requireStatus(http.StatusCreated, "PUT", "/inbox/removed", "900")
-		e := &exchange{handler: s.handler.(*handler), ctx: s.Context(), path: "/inbox", request: s.newRequest("PROPFIND", "/inbox/", nil, "User-Agent", rcloneAgent)}
+		e := &exchange{server: s.handler.(*server), volumeRecords: newVolumeRecords(), volume: routedVolume{Volume: s.volume}, ctx: s.Context(), path: "/inbox", request: s.newRequest("PROPFIND", "/inbox/", nil, "User-Agent", rcloneAgent)}
 		require.NoError(s, e.routeRequest())
 		infos, err := e.listResources()
 		require.NoError(s, err)

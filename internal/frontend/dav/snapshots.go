@@ -24,9 +24,8 @@ type routedVolume struct {
 	snapshot *vfs.Volume
 }
 
-// routeRequest sets e.volume, and refuses a change of a snapshot.
+// routeRequest completes e.volume, and refuses a change of a snapshot.
 func (e *exchange) routeRequest() error {
-	e.volume = routedVolume{Volume: e.handler.volume}
 	if !slices.Contains([]string{http.MethodOptions, http.MethodGet, http.MethodHead, "PROPFIND", "COPY"}, e.request.Method) {
 		return e.checkLive(e.path)
 	}

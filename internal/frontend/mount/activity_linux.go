@@ -59,16 +59,18 @@ func (m *activityMonitor) recordRequest(opcode uint32, target *node) {
 }
 
 // releaseMemoryWhenIdle runs for the lifetime of the mount. The Go runtime alone would take minutes to shrink the heap.
-func (f *fileSystem) releaseMemoryWhenIdle(buffers *bufferPool) {
+func (s *Server) releaseMemoryWhenIdle(buffers *bufferPool) {
 	var previousCount, allocatedAtRelease uint64
-	for range periodic.Ticks(f.lifetime, idleInterval) {
-		count := f.activity.requestCount.Load()
+	for range periodic.Ticks(s.lifetime, idleInterval) {
+		count := s.activity.requestCount.Load()
 		if count == previousCount && getAllocatedBytes() >= allocatedAtRelease+minReleasedBytes {
-			f.pruneNodes()
-			f.volume.TrimCaches()
-			f.prefetcher.ClearHistory()
-			f.entries.Purge()
-			_ = periodic.Sleep(f.lifetime, trimDelay)
+			for _, f := range s.tree.listFileSystems() {
+				f.pruneNodes()
+				f.volume.TrimCaches()
+				f.prefetcher.ClearHistory()
+				f.entries.Purge()
+			}
+			_ = periodic.Sleep(s.lifetime, trimDelay)
 			buffers.releasePages()
 			runtime.GC() // A sync.Pool keeps its items through one collection.
 			debug.FreeOSMemory()

@@ -17,15 +17,20 @@ const (
 )
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
-func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
+func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	return f.copyFileRangeTo(f, interrupt, in)
+}
+
+// copyFileRangeTo copies from a file of f to one of target.
+func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (copiedBytes uint32, status fuse.Status) {
 	status = f.handle(interrupt, &in.InHeader, func(ctx context.Context, source *node) error {
 		var end uint64
-		destination := f.nodes.get(in.NodeIdOut)
+		destination := target.nodes.get(in.NodeIdOut)
 		defer destination.changes.recordLocalChange()
 		destination.kernel.recordExclusiveLock()
 		destination.kernel.takeAnnouncement(in.Pid)
-		defer func() { f.finishExtension(destination, end) }()
-		if err := f.cache.stores.waitForFile(ctx, destination.id); err != nil {
+		defer func() { target.finishExtension(destination, end) }()
+		if err := target.cache.stores.waitForFile(ctx, destination.id); err != nil {
 			return err
 		}
 		if err := f.copySlots.Acquire(ctx, 1); err != nil {
@@ -54,9 +59,9 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 		if err != nil || byteCount == 0 {
 			return err
 		}
-		output := f.handles.get(in.FhOut)
+		output := target.handles.get(in.FhOut)
 		origin := buffered.Origin{LockScope: newLockScope(destination, in.Pid), ClearsSetID: in.Uid != 0}
-		if err = f.applyChange(ctx, destination, origin, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
+		if err = target.applyChange(ctx, destination, origin, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
 			err = output.file.CheckCommitted(ctx)
 		}
 		if err == nil {

@@ -109,7 +109,7 @@ func (t *nodeTable) listPathDentries(nodes ...*node) (dentries []*dentry) {
 	return dentries
 }
 
-// getDirectoryPath returns the path of a directory below the root. The kernel keeps only the last name of each directory.
+// getDirectoryPath returns the path of a directory below the mountpoint. The kernel keeps only the last name of each directory.
 func (t *nodeTable) getDirectoryPath(n *node) (path string) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -118,5 +118,5 @@ func (t *nodeTable) getDirectoryPath(n *node) (path string) {
 		isVisited[n] = true
 		n, path = newest.parent, "/"+newest.name+path
 	}
-	return path
+	return t.rootPath + path
 }

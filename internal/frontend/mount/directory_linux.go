@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // dotCount is the number of entries that precede the stored ones: "." and "..".
@@ -84,7 +85,11 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		defer position.mutex.Unlock()
 		entries, err := position.seek(ctx, f, directory, in.Offset)
 		for _, entry := range entries {
-			if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: getInodeNumber(entry.Info.ID), Mode: encodeMode(entry.Info.Mode), Off: entry.Position + 1}) {
+			inodeNumber := f.nodes.getInodeNumber(entry.Info.ID)
+			if entry.Name == ".." && directory.id == format.RootID {
+				inodeNumber = getInodeNumber(format.RootID) // That of the mountpoint.
+			}
+			if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Ino: inodeNumber, Mode: encodeMode(entry.Info.Mode), Off: entry.Position + 1}) {
 				break
 			}
 		}

@@ -1,5 +1,5 @@
 // Package mount serves a volume through FUSE on Linux. docs/mount.md and docs/posix.md describe it
-// for users.
+// for users. A drive serves all volumes of a device, each with its own fileSystem (drive_linux.go).
 //
 // # Coherence
 //

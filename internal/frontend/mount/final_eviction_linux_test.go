@@ -13,7 +13,7 @@ import (
 func TestFinalEvictionHasTheTimeoutOfTheCommit(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	c := newPageCache(&fileSystem{})
+	c := newPageCache(&fileSystem{connection: new(connection)})
 	c.mappings.addHandle(&openHandle{fileID: format.RootID})
 	c.pagesInUse.RLock()
 

@@ -228,7 +228,17 @@ func newFixture(t *testing.T, flags ...string) *fixture {
 
 func newFixtureWithOptions(t *testing.T, options devcluster.Options, flags ...string) *fixture {
 	cluster := startClusterWithOptions(t, options)
-	return &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: startMount(t, cluster, flags...).path}
+	return &fixture{T: t, cluster: cluster, rootA: mountDefaultVolume(t, cluster), rootB: mountDefaultVolume(t, cluster, flags...)}
+}
+
+var usesDrives = flag.Bool("all-volumes", false, "reach the volume of each fixture through a drive")
+
+// mountDefaultVolume returns the path of the volume's root.
+func mountDefaultVolume(t *testing.T, cluster *devcluster.Cluster, flags ...string) string {
+	if *usesDrives {
+		return filepath.Join(startMount(t, cluster, append(flags, "--all-volumes")...).path, "default")
+	}
+	return startMount(t, cluster, flags...).path
 }
 
 // runCase runs a subtest in a new directory.

@@ -99,8 +99,8 @@ func (n *node) refreshPermissions(path string) error {
 		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &stat); err != nil {
 			return err
 		}
-		if expected := getInodeNumber(n.id); stat.Ino != expected {
-			return fmt.Errorf("the path leads to inode %d, expected %d", stat.Ino, expected)
+		if stat.Ino != n.inodeNumber {
+			return fmt.Errorf("the path leads to inode %d, expected %d", stat.Ino, n.inodeNumber)
 		}
 		if err := statCached(path, &stat); err != nil || n.decodeProbedPermissions(&stat) == n.newestPermissions.Load().permissions {
 			return err
@@ -111,10 +111,10 @@ func (n *node) refreshPermissions(path string) error {
 
 // listCallerPaths returns the paths to directory from the working directory, root and descriptors of a thread.
 func (f *fileSystem) listCallerPaths(directory *node, threadID uint32) (paths []string) {
-	relativePaths := map[uint64]string{getInodeNumber(directory.id): ""}
+	relativePaths := map[uint64]string{directory.inodeNumber: ""}
 	for _, d := range f.nodes.listPathDentries(directory) {
 		if path, isAncestor := strings.CutPrefix(f.nodes.getDirectoryPath(directory), f.nodes.getDirectoryPath(d.parent)+"/"); isAncestor {
-			relativePaths[getInodeNumber(d.parent.id)] = "/" + path
+			relativePaths[d.parent.inodeNumber] = "/" + path
 		}
 	}
 	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", threadID))

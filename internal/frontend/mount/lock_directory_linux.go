@@ -207,7 +207,7 @@ func (w *watchedDirectory) readKernelLock(connectionID uint32) (mode lock.Mode, 
 }
 
 func (w *watchedDirectory) scanDescriptors(names []string, connectionID uint32) (matches []string, mode lock.Mode) {
-	inodeNumber := getInodeNumber(w.directory.id)
+	inodeNumber := w.directory.inodeNumber
 	// Another mount of the volume has the same inode number, but not the same device.
 	inodeLine, lockedInode := fmt.Appendf(nil, "\nino:\t%d\n", inodeNumber), fmt.Appendf(nil, " 00:%02x:%d ", connectionID, inodeNumber)
 	for _, name := range names {

@@ -23,10 +23,12 @@ const maxStoreAttempts = 100
 
 // storeIntoMappings precedes the reply with data to a READ. It does nothing for one into the page cache.
 func (c *pageCache) storeIntoMappings(ctx context.Context, opened *openHandle, in *fuse.ReadIn, data []byte) error {
-	files := slices.DeleteFunc(c.mappings.listFiles(), func(id format.FileID) bool {
-		file := c.nodes.find(id)
-		return file == nil || !file.kernel.hasCachedPages.Load()
-	})
+	files := c.listCachedFiles()
+	for _, other := range c.mappedCaches.listCaches() {
+		if other != c {
+			files = append(files, other.listCachedFiles()...)
+		}
+	}
 	if len(data) == 0 || in.ReadFlags&fuse.READ_LOCKOWNER == 0 || len(files) == 0 && !c.prober.device.mayMapOtherMount(in.Pid) {
 		return nil
 	}
@@ -62,6 +64,14 @@ func (c *pageCache) storeIntoMappings(ctx context.Context, opened *openHandle, i
 		}
 	}
 	return nil
+}
+
+// listCachedFiles returns the files that are open with O_RDWR and have pages.
+func (c *pageCache) listCachedFiles() []format.FileID {
+	return slices.DeleteFunc(c.mappings.listFiles(), func(id format.FileID) bool {
+		file := c.nodes.find(id)
+		return file == nil || !file.kernel.hasCachedPages.Load()
+	})
 }
 
 type memoryRegion struct{ start, end uintptr }

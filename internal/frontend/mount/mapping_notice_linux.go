@@ -5,6 +5,8 @@ package mount
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,9 +32,28 @@ func (d *fuseDevice) applyLockCommand(command int, lock *unix.Flock_t) error {
 	return err
 }
 
+// mappedCaches has the volumes for which a mount holds the lock. The zero value is empty.
+type mappedCaches struct {
+	mutex sync.Mutex
+	// caches is replaced on each change.
+	caches []*pageCache
+}
+
+func (m *mappedCaches) listCaches() []*pageCache {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.caches
+}
+
 // updateMappingNotice is called with mappingTable.mutex held.
 func (c *pageCache) updateMappingNotice(isSet bool) {
-	if err := c.prober.device.setMappingNotice(c.prober.connectionID.Load(), isSet); err != nil {
+	m := &c.mappedCaches
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.caches = slices.DeleteFunc(slices.Clone(m.caches), func(other *pageCache) bool { return other == c }); isSet {
+		m.caches = append(m.caches, c)
+	}
+	if err := c.prober.device.setMappingNotice(c.prober.connectionID.Load(), len(m.caches) > 0); err != nil {
 		c.logger.Warn("locking /dev/fuse failed, so a read from another mount into a mapping can be lost", "error", err)
 	}
 }

@@ -62,7 +62,7 @@ func (f *fileSystem) walkToDirectory(directory *node) error {
 		if err := statCached(probeDirectory, new(unix.Statx_t)); err != nil && !f.prober.relocateDirectory(probeDirectory) {
 			return err
 		}
-		return walkBeneath(filepath.Dir(*f.prober.directoryPath.Load()), "."+path)
+		return walkBeneath(filepath.Dir(*f.prober.directoryPath.Load()), "."+f.nodes.rootPath+path)
 	}))
 }
 

@@ -3,10 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
 )
@@ -21,26 +18,18 @@ import (
 //   - Once stores are lost, the file is poisoned: no later one is committed (mappingTable.poisonFile).
 type pageCache struct {
 	// These are shared with the fileSystem.
-	kernel   *fuse.Server
-	prober   *prober
-	volume   *buffered.Volume
-	nodes    *nodeTable
-	activity *activityMonitor
-	logger   *slog.Logger
-	lifetime context.Context
+	*connection
+	volume *buffered.Volume
+	nodes  *nodeTable
 
 	mappings *mappingTable
 	stores   *storeTable
 	// pagesInUse is read-locked for each file whose pages the kernel can have.
 	pagesInUse sync.RWMutex
-	watchdog   watchdog
 }
 
 func newPageCache(f *fileSystem) *pageCache {
-	c := &pageCache{
-		kernel: f.kernel, prober: f.prober, volume: f.volume, nodes: f.nodes, activity: &f.activity, logger: f.logger, lifetime: f.lifetime,
-		mappings: newMappingTable(), stores: newStoreTable(),
-	}
+	c := &pageCache{connection: f.connection, volume: f.volume, nodes: f.nodes, mappings: newMappingTable(), stores: newStoreTable()}
 	c.mappings.updateNotice = c.updateMappingNotice
 	return c
 }

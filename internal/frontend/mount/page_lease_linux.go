@@ -118,6 +118,7 @@ func (c *pageCache) runPageLease(file *node, needsOwnership bool) (recallDelay t
 			}
 		}()
 	}
+	<-c.started
 	c.pagesInUse.RLock()
 	defer c.pagesInUse.RUnlock()
 	file.pages.workingSet.beginTurn()

@@ -16,7 +16,7 @@ import (
 )
 
 func TestOlderReplyRestoresNoPermission(t *testing.T) {
-	f, n := &fileSystem{options: Options{AllowOther: true}}, new(node)
+	f, n := &fileSystem{connection: &connection{options: Options{AllowOther: true}}}, new(node)
 	recordReply := func(mode fs.FileMode, changeIndex uint64) {
 		n.recordAttributes(namespace.Info{Mode: mode, UID: 1001, ChangeIndex: changeIndex}, new(fuse.Attr))
 	}
@@ -40,7 +40,7 @@ func TestLaterChangeOfOneEntrySetsPermissions(t *testing.T) {
 }
 
 func TestFormerOwnerChangesNoAttribute(t *testing.T) {
-	f, n := &fileSystem{options: Options{AllowOther: true}}, new(node)
+	f, n := &fileSystem{connection: &connection{options: Options{AllowOther: true}}}, new(node)
 	n.recordAttributes(namespace.Info{Mode: 0o644, UID: 1001, ChangeIndex: 1}, new(fuse.Attr))
 	n.recordAttributes(namespace.Info{Mode: 0o644, UID: 1002, ChangeIndex: 2}, new(fuse.Attr))
 	for valid, expected := range map[uint32]syscall.Errno{
@@ -64,7 +64,7 @@ func TestStickyBitIsRechecked(t *testing.T) {
 		require.NoError(t, err)
 		_, err = volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Mode: 0o666, UID: 1001})
 		require.NoError(t, err)
-		f, parent := &fileSystem{volume: buffered.New(vfs.NewInodes(volume), false)}, &node{id: format.RootID}
+		f, parent := &fileSystem{connection: new(connection), volume: buffered.New(vfs.NewInodes(volume), false)}, &node{id: format.RootID}
 		parent.recordAttributes(namespace.Info{Mode: fs.ModeDir | fs.ModeSticky | 0o777, UID: 1002}, new(fuse.Attr))
 		for uid, expected := range map[uint32]error{0: nil, 1001: nil, 1002: nil, 1003: errnoError(syscall.EPERM)} {
 			caller := fuse.Caller{Owner: fuse.Owner{Uid: uid}}

@@ -191,18 +191,26 @@ type probeHandler struct{ *fileSystem }
 
 var probeDirectoryAttributes = fuse.Attr{Ino: probeDirectoryID, Mode: syscall.S_IFDIR | 0o111, Nlink: 1}
 
-func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+// answerLookup reports false for a LOOKUP that concerns neither the probes' directory nor an entry of it.
+func (p *prober) answerLookup(header *fuse.InHeader, name string, out *fuse.EntryOut) (status fuse.Status, isAnswered bool) {
 	switch {
-	case header.NodeId == fuse.FUSE_ROOT_ID && name == h.prober.directoryName:
+	case header.NodeId == fuse.FUSE_ROOT_ID && name == p.directoryName:
 		out.NodeId, out.Attr = probeDirectoryID, probeDirectoryAttributes
 		out.SetEntryTimeout(probeDirectoryTimeout)
 		out.SetAttrTimeout(probeDirectoryTimeout)
-		return fuse.OK
+		return fuse.OK, true
 	case header.NodeId == probeDirectoryID:
-		if lookup, ok := h.prober.lookups.Load(name); ok && lookup.(probeLookup)(out) {
-			return fuse.OK
+		if lookup, ok := p.lookups.Load(name); ok && lookup.(probeLookup)(out) {
+			return fuse.OK, true
 		}
-		return fuse.ENOENT
+		return fuse.ENOENT, true
+	}
+	return fuse.OK, false
+}
+
+func (h probeHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if status, isAnswered := h.prober.answerLookup(header, name, out); isAnswered {
+		return status
 	}
 	if _, isProbe := h.prober.permissionThreads.Load(header.Pid); isProbe {
 		return h.confirmDirectory(h.nodes.get(header.NodeId), name, out)

@@ -20,7 +20,7 @@ type fakeRequest struct {
 
 // readerFixture runs a readerSet whose workers read from a channel.
 type readerFixture struct {
-	fileSystem  fileSystem
+	connection  connection
 	requests    chan fakeRequest
 	workerCount atomic.Int32
 }
@@ -28,9 +28,9 @@ type readerFixture struct {
 func runWithReaders(t *testing.T, test func(*testing.T, *readerFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &readerFixture{requests: make(chan fakeRequest)}
-		f.fileSystem.lifetime = t.Context()
+		f.connection.lifetime = t.Context()
 		result := make(chan error)
-		go func() { result <- f.fileSystem.readers.run(f.runWorker) }()
+		go func() { result <- f.connection.readers.run(f.runWorker) }()
 		test(t, f)
 		close(f.requests)
 		require.ErrorIs(t, <-result, io.EOF)
@@ -39,12 +39,12 @@ func runWithReaders(t *testing.T, test func(*testing.T, *readerFixture)) {
 
 func (f *readerFixture) runWorker() error {
 	f.workerCount.Add(1)
-	for isReader := true; isReader; isReader = f.fileSystem.readers.beginRead() {
+	for isReader := true; isReader; isReader = f.connection.readers.beginRead() {
 		request, ok := <-f.requests
 		if !ok {
 			return io.EOF
 		}
-		f.fileSystem.readers.endRead(&request.header)
+		f.connection.readers.endRead(&request.header)
 		request.handler()
 	}
 	return nil
@@ -74,7 +74,7 @@ func TestOnlyConcurrentCallersGetSeveralReaders(t *testing.T) {
 
 func TestBlockedHandlerDoesNotStopOtherRequests(t *testing.T) {
 	runWithReaders(t, func(t *testing.T, f *readerFixture) {
-		ctx := &requestContext{fileSystem: &f.fileSystem}
+		ctx := &requestContext{connection: &f.connection}
 		f.sendGetAttr(1, func() { <-ctx.Done() })
 		require.Zero(t, f.sendGetAttr(1, func() {}), "after a wait on the request's context")
 		ctx.end()

@@ -31,7 +31,7 @@ func TestRacedCreateFailsAfterRecoveryHasLostItsTruncate(t *testing.T) {
 		require.NoError(t, err)
 		root, err := volume.Stat(ctx, format.RootID)
 		require.NoError(t, err)
-		f := &fileSystem{volume: buffered.New(vfs.NewInodes(volume), false), nodes: newNodeTable(root, nil), lifetime: ctx}
+		f := &fileSystem{volume: buffered.New(vfs.NewInodes(volume), false), nodes: newNodeTable(root, nil), connection: &connection{lifetime: ctx}}
 		f.cache = newPageCache(f)
 		f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
 		f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)

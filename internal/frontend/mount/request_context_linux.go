@@ -14,7 +14,7 @@ const killPollInterval = 200 * time.Millisecond
 // requestContext ends with its request or the mount, or when the calling thread is killed. A handler that never asks for
 // that does not block, so the first use starts both the timer and another reader.
 type requestContext struct {
-	fileSystem *fileSystem
+	connection *connection
 	interrupt  <-chan struct{}
 	threadID   uint32
 	isFlush    bool
@@ -45,11 +45,11 @@ func (c *requestContext) activate() context.Context {
 	if c.active != nil {
 		return c.active
 	}
-	if c.active, c.cancel = context.WithCancel(c.fileSystem.lifetime); c.hasEnded {
+	if c.active, c.cancel = context.WithCancel(c.connection.lifetime); c.hasEnded {
 		c.cancel()
 	} else {
 		c.killTimer = time.AfterFunc(killPollInterval, c.cancelWhenKilled)
-		c.fileSystem.readers.prepareToBlock()
+		c.connection.readers.prepareToBlock()
 	}
 	return c.active
 }

@@ -55,7 +55,7 @@ func (f *fileSystem) handle(interrupt <-chan struct{}, header *fuse.InHeader, ha
 		}
 	}
 	callerID, isFlush := header.Pid, header.Opcode == opcodeFlush
-	ctx := &requestContext{fileSystem: f, interrupt: interrupt, threadID: callerID, isFlush: isFlush}
+	ctx := &requestContext{connection: f.connection, interrupt: interrupt, threadID: callerID, isFlush: isFlush}
 	defer ctx.end()
 	if !isFlush {
 		if err := f.waitForDirectoryLocks(ctx, callerID); err != nil {

@@ -41,10 +41,10 @@ type requestLoop struct {
 	readers        *readerSet
 }
 
-func newRequestLoop(f *fileSystem, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, cancelRequests func()) *requestLoop {
+func newRequestLoop(c *connection, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, cancelRequests func()) *requestLoop {
 	return &requestLoop{
-		protocol: fuse.NewProtocolServer(handler, options), device: f.prober.device, readers: &f.readers,
-		buffers: buffers, logger: f.logger, cancelRequests: cancelRequests,
+		protocol: fuse.NewProtocolServer(handler, options), device: c.prober.device, readers: &c.readers,
+		buffers: buffers, logger: c.logger, cancelRequests: cancelRequests,
 	}
 }
 

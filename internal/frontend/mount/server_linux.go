@@ -15,19 +15,17 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/buffered"
-	"github.com/blindfs/blindfs/internal/frontend/prefetch"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 const (
-	// The sysctl fs.fuse.max_pages_limit selects the largest request between these sizes.
+	// The sysctl fs.kernel.max_pages_limit selects the largest request between these sizes.
 	defaultRequestSize = 1 << 20
 	maxRequestSize     = 16 << 20
 	// maxRequestMemory bounds the reads and writes in progress. Each counts as one of the largest size.
@@ -39,57 +37,44 @@ const (
 	finalCommitTimeout = time.Minute
 )
 
-// fileSystem implements the FUSE requests. Those that it leaves out fail with ENOSYS, after which the
-// kernel stops sending them.
-type fileSystem struct {
-	fuse.RawFileSystem
+// connection is the state of a mount that all of its volumes share.
+type connection struct {
 	kernel  *fuse.Server
 	prober  *prober
-	volume  *buffered.Volume
 	options Options
-
-	logger *slog.Logger
+	logger  *slog.Logger
 	// lifetime ends when the mount stops serving.
 	lifetime context.Context
+	// started is closed once watchdog is set. No page may be cached earlier.
+	started  chan struct{}
+	watchdog watchdog
 
-	prefetcher *prefetch.Prefetcher
-	entries    *entryCache
+	readers  readerSet
+	activity activityMonitor
+	// mappedCaches has the page caches with pages that a read can have as its destination.
+	mappedCaches mappedCaches
+	ringOffsets  ringOffsets
+	requestSize  int
 
-	lookups  *lookupTable
-	refusals *refusalTable
-	moves    *moveTable
-
-	// fileLookups has the last regular file that each thread has looked up.
-	fileLookups *lru.Cache[uint32, lookupResult]
-
-	nodes     *nodeTable
-	handles   handleTable
 	copySlots *semaphore.Weighted
-	cache     *pageCache
-	capacity  capacityCache
-	activity  activityMonitor
-	readers   readerSet
 	// transferSlots enforces maxRequestMemory.
-	transferSlots    *semaphore.Weighted
-	directoryWatches directoryWatches
+	transferSlots *semaphore.Weighted
 	// lockWaitSlots bounds the waits for a lock.
-	lockWaitSlots *semaphore.Weighted
-	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
-	exitReleases     sync.Map
-	ringOffsets      ringOffsets
-	splitCalls       *splitCalls
-	requestSize      int
+	lockWaitSlots    *semaphore.Weighted
 	anonymousWarning sync.Once
 }
 
-// Server is a mounted volume.
+// mountedTree is what a mount shows: one volume, or a drive.
+type mountedTree interface {
+	fuse.RawFileSystem
+	listFileSystems() []*fileSystem
+}
+
+// Server is a mounted volume or drive.
 type Server struct {
-	fuse        *fuse.Server
-	fileSystem  *fileSystem
-	prober      *prober
-	volume      *buffered.Volume
+	*connection
+	tree        mountedTree
 	mountpoint  string
-	logger      *slog.Logger
 	endLifetime context.CancelFunc
 	stopped     chan struct{}
 	// disableRecovery lets the files that are open at the unmount be deleted at once.
@@ -99,76 +84,88 @@ type Server struct {
 // Mount mounts volume and starts to answer requests. ctx bounds only this call. Root needs no helper
 // program, and other users need fusermount3. The caller must call Serve.
 func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options Options) (*Server, error) {
-	if err := checkMountpoint(mountpoint); err != nil {
-		return nil, err
-	}
-	volume.EnableSpareFiles()
-	root, err := volume.Stat(ctx, format.RootID)
+	s, err := newServer(mountpoint, options)
 	if err != nil {
 		return nil, err
 	}
-	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		volume:        buffered.New(volume, options.WriteBack),
-		prefetcher:    prefetch.New(volume),
-		splitCalls:    newSplitCalls(),
-		requestSize:   getRequestSize(),
-		ringOffsets:   ringOffsets{measured: make(chan struct{})},
-		options:       options,
-		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		nodes:         newNodeTable(root, options.Owner),
-		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
-		transferSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
-		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+	root, err := volume.Stat(ctx, format.RootID)
+	if err != nil {
+		s.prober.close()
+		return nil, err
 	}
-	f.lookups, _ = lru.New[uint32, lookupPair](maxTrackedCallers)
-	f.moves, _ = lru.New[uint32, moveAttempt](maxTrackedCallers)
-	f.fileLookups, _ = lru.New[uint32, lookupResult](maxTrackedCallers)
-	f.refusals, _ = lru.New[uint32, []entryKey](maxTrackedCallers)
-	f.entries, _ = lru.New[entryKey, cachedEntry](maxCachedEntries)
-	if options.Leases.isEnabled(ctx, f.logger) {
+	s.disableRecovery = prepareVolume(volume, options.Leases.isEnabled(ctx, s.logger))
+	f := newFileSystem(s.connection, buffered.New(volume, options.WriteBack), newNodeTable(root, options.Owner))
+	return s.start(ctx, newSnapshotHandler(probeHandler{f}))
+}
+
+// prepareVolume precedes the first request. The hold of a file that is opened earlier would end with the session.
+func prepareVolume(volume *vfs.Inodes, usesLeases bool) (disableRecovery func()) {
+	volume.EnableSpareFiles()
+	if usesLeases {
 		volume.EnableReadLeases(readBootClock)
 	} else {
 		volume.EnableLeasePins(readBootClock)
 	}
-	s := &Server{fileSystem: f, volume: f.volume, mountpoint: mountpoint, logger: f.logger, stopped: make(chan struct{})}
-	if s.prober, err = newProber(mountpoint); err != nil {
+	return volume.EnableSessionRecovery()
+}
+
+func newServer(mountpoint string, options Options) (*Server, error) {
+	if err := checkMountpoint(mountpoint); err != nil {
 		return nil, err
 	}
-	connectMutex.Lock()
-	earlierDescriptors := listFuseDescriptors()
-	handler, mountOptions := newSnapshotHandler(probeHandler{f}), buildMountOptions(options)
-	if s.fuse, err = fuse.NewServer(handler, mountpoint, mountOptions); err != nil {
-		connectMutex.Unlock()
-		s.prober.close()
-		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", mountpoint, err)
+	prober, err := newProber(mountpoint)
+	if err != nil {
+		return nil, err
 	}
-	f.kernel, f.prober = s.fuse, s.prober
+	s := &Server{mountpoint: mountpoint, stopped: make(chan struct{}), connection: &connection{
+		prober:        prober,
+		options:       options,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		started:       make(chan struct{}),
+		ringOffsets:   ringOffsets{measured: make(chan struct{})},
+		requestSize:   getRequestSize(),
+		copySlots:     semaphore.NewWeighted(maxConcurrentCopies),
+		transferSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize())),
+		lockWaitSlots: semaphore.NewWeighted(int64(maxRequestMemory / getRequestSize() / 2)),
+	}}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// start connects tree to the kernel. It returns s, or releases its resources.
+func (s *Server) start(ctx context.Context, tree mountedTree) (_ *Server, err error) {
+	defer func() {
+		if close(s.started); err != nil {
+			s.endLifetime()
+			s.prober.close()
+			s.disableRecovery()
+		}
+	}()
+	s.tree = tree
+	connectMutex.Lock()
+	earlierDescriptors, mountOptions := listFuseDescriptors(), buildMountOptions(s.options)
+	if s.kernel, err = fuse.NewServer(tree, s.mountpoint, mountOptions); err != nil {
+		connectMutex.Unlock()
+		return nil, fmt.Errorf("mount %s (this needs /dev/fuse, and root or fusermount3): %w", s.mountpoint, err)
+	}
 	s.prober.device, err = openFuseDevice(earlierDescriptors)
 	connectMutex.Unlock()
-	f.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	f.cache = newPageCache(f)
-	f.cache.pagesInUse.Lock() // No page may be cached before the watchdog has started.
-	defer f.cache.pagesInUse.Unlock()
 	// A buffer has room for a request and its reply, of which at most one is large.
 	buffers := &bufferPool{size: mountOptions.MaxWrite + 2*maxHeaderSize}
-	go f.releaseMemoryWhenIdle(buffers)
-	s.disableRecovery = volume.EnableSessionRecovery() // The hold of a file that is opened earlier would end with the session.
-	go s.answerRequests(handler, mountOptions, buffers)
+	go s.releaseMemoryWhenIdle(buffers)
+	go s.answerRequests(tree, mountOptions, buffers)
 	var connectionID uint32
 	if err == nil {
 		connectionID, err = s.prober.cacheDirectory()
 	}
 	if err != nil {
-		defer s.disableRecovery()
-		defer s.prober.close()
-		return nil, errors.Join(fmt.Errorf("mount %s: %w", mountpoint, err), s.unmount())
+		return nil, errors.Join(fmt.Errorf("mount %s: %w", s.mountpoint, err), s.unmount())
 	}
 	// A watchdog that is still starting would keep the connection open after SIGKILL, and so block this probe for ever.
-	if err := f.ringOffsets.measure(ctx, s.prober); err != nil {
+	if err := s.ringOffsets.measure(ctx, s.prober); err != nil {
 		s.logger.Debug("the offsets of io_uring were not measured, so the kernel's version decides", "error", err)
 	}
-	if f.cache.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
+	if s.watchdog, err = startWatchdog(s.prober.device, connectionID); err != nil {
 		s.logger.Warn("the watchdog did not start, so mappings go stale while the mount is stopped, and after SIGKILL it may need umount -f", "error", err)
 	}
 	return s, nil
@@ -177,13 +174,13 @@ func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options O
 // answerRequests closes s.stopped once the connection has ended.
 func (s *Server) answerRequests(handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool) {
 	defer close(s.stopped)
-	defer s.fuse.Serve() // Unmount waits until go-fuse's own loop has seen the end.
+	defer s.kernel.Serve() // Unmount waits until go-fuse's own loop has seen the end.
 	device := s.prober.device
 	if device == nil {
 		return
 	}
 	defer device.file.Close()
-	if err := newRequestLoop(s.fileSystem, handler, options, buffers, s.endLifetime).run(s.fuse.KernelSettings()); err != nil {
+	if err := newRequestLoop(s.connection, handler, options, buffers, s.endLifetime).run(s.kernel.KernelSettings()); err != nil {
 		s.logger.Error("reading requests failed", "error", err)
 	}
 }
@@ -241,7 +238,7 @@ func needsPermissionChecks(options Options) bool {
 func (s *Server) Serve(ctx context.Context) (err error) {
 	defer s.disableRecovery()
 	defer s.prober.close()
-	defer s.fileSystem.cache.watchdog.stop()
+	defer s.watchdog.stop()
 	select {
 	case <-s.stopped:
 		s.endLifetime()
@@ -250,7 +247,14 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	}
 	ctx, cancel := progress.WithTimeout(context.WithoutCancel(ctx), finalCommitTimeout)
 	defer cancel()
-	if commitErr := errors.Join(s.fileSystem.cache.commitFinalStores(ctx), s.volume.Close(ctx)); commitErr != nil {
+	fileSystems := s.tree.listFileSystems()
+	commitErrors := make([]error, len(fileSystems))
+	var commits sync.WaitGroup
+	for index, f := range fileSystems {
+		commits.Go(func() { commitErrors[index] = errors.Join(f.cache.commitFinalStores(ctx), f.volume.Close(ctx)) })
+	}
+	commits.Wait()
+	if commitErr := errors.Join(commitErrors...); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
 	}
 	return err
@@ -263,7 +267,7 @@ const unmountTimeout = 5 * time.Second
 func (s *Server) unmount() error {
 	defer s.endLifetime()
 	result := make(chan error, 1)
-	go func() { result <- s.fuse.Unmount() }()
+	go func() { result <- s.kernel.Unmount() }()
 	select {
 	case err := <-result:
 		if err == nil {

@@ -6,6 +6,7 @@ package mount
 // A snapshot never changes, so its nodes need none of the coherence of fileSystem, and have a table of their own.
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -21,22 +22,25 @@ import (
 )
 
 const (
-	// snapshotsNodeID is the node of .snapshots. The nodes below it have the following IDs.
-	snapshotsNodeID = 1 << 62
+	// snapshotNodeBit and the root's node ID make that of .snapshots. The nodes below it have the following IDs.
+	snapshotNodeBit = 1 << 62
 	// snapshotCacheTimeout is how long the kernel reuses the entries and attributes within a snapshot.
 	snapshotCacheTimeout = time.Minute
 )
 
-func isSnapshotNode(nodeID uint64) bool { return nodeID/snapshotsNodeID == 1 }
+func isSnapshotNode(nodeID uint64) bool { return nodeID/snapshotNodeBit == 1 }
 
 // snapshotHandler adds .snapshots to a file system. It must answer every request that can name such a node.
 type snapshotHandler struct {
 	probeHandler
+	// directoryNodeID is the node of .snapshots, and also its inode number.
+	directoryNodeID uint64
 
-	mutex     sync.Mutex
-	byNodeID  map[uint64]*snapshotNode
-	byKey     map[snapshotNodeKey]*snapshotNode
-	nodeCount uint64
+	mutex                sync.Mutex
+	directoryLookupCount uint64
+	byNodeID             map[uint64]*snapshotNode
+	byKey                map[snapshotNodeKey]*snapshotNode
+	nodeCount            uint64
 }
 
 type snapshotNodeKey struct {
@@ -55,12 +59,15 @@ func (n *snapshotNode) getKey() snapshotNodeKey {
 }
 
 // getInodeNumber differs between snapshots, or diff and cp would take two versions for the same file.
-func (k snapshotNodeKey) getInodeNumber() uint64 {
-	return (getInodeNumber(k.file) + k.snapshotID*0x9e3779b97f4a7c15) &^ (1 << 63)
+func (h *snapshotHandler) getInodeNumber(k snapshotNodeKey) uint64 {
+	return (h.nodes.getInodeNumber(k.file) + k.snapshotID*0x9e3779b97f4a7c15) &^ (1 << 63)
 }
 
 func newSnapshotHandler(live probeHandler) *snapshotHandler {
-	return &snapshotHandler{probeHandler: live, byNodeID: map[uint64]*snapshotNode{}, byKey: map[snapshotNodeKey]*snapshotNode{}}
+	return &snapshotHandler{
+		probeHandler: live, directoryNodeID: snapshotNodeBit + live.nodes.rootNodeID,
+		byNodeID: map[uint64]*snapshotNode{}, byKey: map[snapshotNodeKey]*snapshotNode{},
+	}
 }
 
 // getNode returns nil for .snapshots itself.
@@ -76,7 +83,7 @@ func (h *snapshotHandler) addNode(found *snapshotNode, out *fuse.EntryOut) {
 	n := h.byKey[found.getKey()]
 	if n == nil {
 		h.nodeCount++
-		n, found.nodeID = found, snapshotsNodeID+h.nodeCount
+		n, found.nodeID = found, h.directoryNodeID+h.nodeCount
 		h.byKey[n.getKey()], h.byNodeID[n.nodeID] = n, n
 	}
 	n.lookupCount++
@@ -98,32 +105,41 @@ func (h *snapshotHandler) Forget(nodeID, lookupCount uint64) {
 			delete(h.byNodeID, nodeID)
 			delete(h.byKey, n.getKey())
 		}
+	} else {
+		h.directoryLookupCount -= lookupCount
 	}
+}
+
+// isForgotten reports whether the kernel has no node of the volume or its snapshots.
+func (h *snapshotHandler) isForgotten() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.directoryLookupCount == 0 && len(h.byNodeID) == 0 && h.nodes.isEmpty()
 }
 
 func (h *snapshotHandler) describeNode(n *snapshotNode) fuse.Attr {
 	if n == nil {
-		return fuse.Attr{Ino: snapshotsNodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+		return fuse.Attr{Ino: h.directoryNodeID, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
 	}
 	attributes := encodeAttributes(h.options.Owner.applyTo(n.info))
-	attributes.Ino = n.getKey().getInodeNumber()
+	attributes.Ino = h.getInodeNumber(n.getKey())
 	return attributes
 }
 
-func redirectToRoot(header *fuse.InHeader) *fuse.InHeader {
+func (h *snapshotHandler) redirectToRoot(header *fuse.InHeader) *fuse.InHeader {
 	redirected := *header
-	redirected.NodeId = fuse.FUSE_ROOT_ID
+	redirected.NodeId = h.nodes.rootNodeID
 	return &redirected
 }
 
 // handleNode is fileSystem.handle for a node of this table.
 func (h *snapshotHandler) handleNode(interrupt <-chan struct{}, header *fuse.InHeader, handler func(context.Context, *snapshotNode) error) fuse.Status {
-	return h.handle(interrupt, redirectToRoot(header), func(ctx context.Context, _ *node) error { return handler(ctx, h.getNode(header.NodeId)) })
+	return h.handle(interrupt, h.redirectToRoot(header), func(ctx context.Context, _ *node) error { return handler(ctx, h.getNode(header.NodeId)) })
 }
 
 func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if !isSnapshotNode(header.NodeId) {
-		if header.NodeId == fuse.FUSE_ROOT_ID && name == vfs.SnapshotsDirectoryName {
+		if header.NodeId == h.nodes.rootNodeID && name == vfs.SnapshotsDirectoryName {
 			return h.lookUpSnapshotsDirectory(interrupt, header, out)
 		}
 		return h.probeHandler.Lookup(interrupt, header, name, out)
@@ -147,11 +163,14 @@ func (h *snapshotHandler) Lookup(interrupt <-chan struct{}, header *fuse.InHeade
 func (h *snapshotHandler) lookUpSnapshotsDirectory(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
 	return h.handleNode(interrupt, header, func(ctx context.Context, _ *snapshotNode) error {
 		infos, err := h.volume.ListSnapshots(ctx)
-		if err == nil && len(infos) == 0 {
-			return errcode.NotFound
+		if err != nil || len(infos) == 0 {
+			return cmp.Or(err, error(errcode.NotFound))
 		}
-		*out = fuse.EntryOut{NodeId: snapshotsNodeID, Attr: h.describeNode(nil)}
-		return err
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.directoryLookupCount++
+		*out = fuse.EntryOut{NodeId: h.directoryNodeID, Attr: h.describeNode(nil)}
+		return nil
 	})
 }
 
@@ -186,7 +205,7 @@ func (h *snapshotHandler) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *
 		return fuse.EIO
 	}
 	n := h.getNode(in.NodeId)
-	opened := &openHandle{fileID: n.info.ID, inodeNumber: n.getKey().getInodeNumber()}
+	opened := &openHandle{fileID: n.info.ID, inodeNumber: h.getInodeNumber(n.getKey())}
 	out.Fh, out.OpenFlags = h.handles.add(opened), fuse.FOPEN_DIRECT_IO
 	return fuse.OK
 }
@@ -232,7 +251,7 @@ func (h *snapshotHandler) GetXAttr(interrupt <-chan struct{}, header *fuse.InHea
 	switch {
 	case !isSnapshotNode(header.NodeId):
 		return h.probeHandler.GetXAttr(interrupt, header, name, destination)
-	case header.NodeId == snapshotsNodeID || !strings.HasPrefix(name, userNamespace):
+	case header.NodeId == h.directoryNodeID || !strings.HasPrefix(name, userNamespace):
 		return 0, fuse.ENOTSUP
 	}
 	status = h.handleNode(interrupt, header, func(ctx context.Context, n *snapshotNode) (err error) {
@@ -265,7 +284,7 @@ func (h *snapshotHandler) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, ou
 		if n == nil {
 			entries, err = h.listSnapshots(ctx)
 		} else {
-			entries, err = n.listPage(ctx, in.Offset)
+			entries, err = h.listPage(ctx, n, in.Offset)
 		}
 		for _, entry := range entries {
 			if entry.Off > in.Offset && !out.AddDirEntry(entry) {
@@ -282,20 +301,20 @@ func listDotEntries(inodeNumber, parentNumber uint64) []fuse.DirEntry {
 
 func (h *snapshotHandler) listSnapshots(ctx context.Context) ([]fuse.DirEntry, error) {
 	infos, err := h.volume.ListSnapshots(ctx)
-	entries := listDotEntries(snapshotsNodeID, getInodeNumber(format.RootID))
+	entries := listDotEntries(h.directoryNodeID, h.nodes.rootInodeNumber)
 	for _, info := range infos {
-		entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: snapshotNodeKey{info.Id, format.RootID}.getInodeNumber(), Mode: syscall.S_IFDIR, Off: dotCount + info.Id})
+		entries = append(entries, fuse.DirEntry{Name: info.Name, Ino: h.getInodeNumber(snapshotNodeKey{info.Id, format.RootID}), Mode: syscall.S_IFDIR, Off: dotCount + info.Id})
 	}
 	return entries, err
 }
 
 // listPage returns the dot entries, and the first page from offset on that is not empty.
-func (n *snapshotNode) listPage(ctx context.Context, offset uint64) ([]fuse.DirEntry, error) {
-	id, parentNumber := n.view.GetSnapshotID(), uint64(snapshotsNodeID)
+func (h *snapshotHandler) listPage(ctx context.Context, n *snapshotNode, offset uint64) ([]fuse.DirEntry, error) {
+	id, parentNumber := n.view.GetSnapshotID(), h.directoryNodeID
 	if n.info.ID != format.RootID {
-		parentNumber = snapshotNodeKey{id, n.info.Parent}.getInodeNumber()
+		parentNumber = h.getInodeNumber(snapshotNodeKey{id, n.info.Parent})
 	}
-	entries := listDotEntries(n.getKey().getInodeNumber(), parentNumber)
+	entries := listDotEntries(h.getInodeNumber(n.getKey()), parentNumber)
 	for cursor := namespace.NewDirectoryCursor(max(offset, dotCount) - dotCount); cursor != nil && len(entries) == dotCount; {
 		page, next, err := n.view.ReadDirectoryWithPositions(ctx, n.info.ID, cursor)
 		if err != nil {
@@ -303,7 +322,7 @@ func (n *snapshotNode) listPage(ctx context.Context, offset uint64) ([]fuse.DirE
 		}
 		for _, entry := range page {
 			entries = append(entries, fuse.DirEntry{
-				Name: entry.Name, Ino: snapshotNodeKey{id, entry.Info.ID}.getInodeNumber(), Mode: encodeMode(entry.Info.Mode), Off: dotCount + entry.Position + 1,
+				Name: entry.Name, Ino: h.getInodeNumber(snapshotNodeKey{id, entry.Info.ID}), Mode: encodeMode(entry.Info.Mode), Off: dotCount + entry.Position + 1,
 			})
 		}
 		cursor = next

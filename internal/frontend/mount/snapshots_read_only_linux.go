@@ -164,7 +164,7 @@ func (h *snapshotHandler) ReleaseDir(in *fuse.ReleaseIn) {
 
 func (h *snapshotHandler) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	if isSnapshotNode(header.NodeId) {
-		header = redirectToRoot(header)
+		header = h.redirectToRoot(header)
 	}
 	return h.probeHandler.StatFs(interrupt, header, out)
 }

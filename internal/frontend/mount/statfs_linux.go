@@ -25,25 +25,29 @@ type capacityReport struct {
 // StatFs reports the volume's quota, or else the capacity of the whole cluster after replication.
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	return f.handle(interrupt, header, func(ctx context.Context, _ *node) error {
-		report := f.capacity.Load()
-		if report == nil || time.Now().After(report.expiry) {
-			capacity, err := f.volume.GetCapacity(ctx)
-			if err != nil {
-				return err
-			}
-			report = &capacityReport{capacity, time.Now().Add(capacityLifetime)}
-			f.capacity.Store(report)
-		}
-		*out = fuse.StatfsOut{
-			Bsize:   format.BlockSize,
-			Frsize:  format.BlockSize,
-			Blocks:  report.TotalBlocks,
-			Bfree:   report.FreeBlocks,
-			Bavail:  report.AvailableBlocks,
-			Files:   report.TotalBlocks, // Every file has at least one block.
-			Ffree:   report.FreeBlocks,
-			NameLen: seal.MaxNameLength,
-		}
-		return nil
+		return reportCapacity(ctx, &f.capacity, f.volume.GetCapacity, out)
 	})
+}
+
+func reportCapacity(ctx context.Context, cache *capacityCache, fetch func(context.Context) (vfs.BlockCapacity, error), out *fuse.StatfsOut) error {
+	report := cache.Load()
+	if report == nil || time.Now().After(report.expiry) {
+		capacity, err := fetch(ctx)
+		if err != nil {
+			return err
+		}
+		report = &capacityReport{capacity, time.Now().Add(capacityLifetime)}
+		cache.Store(report)
+	}
+	*out = fuse.StatfsOut{
+		Bsize:   format.BlockSize,
+		Frsize:  format.BlockSize,
+		Blocks:  report.TotalBlocks,
+		Bfree:   report.FreeBlocks,
+		Bavail:  report.AvailableBlocks,
+		Files:   report.TotalBlocks, // Every file has at least one block.
+		Ffree:   report.FreeBlocks,
+		NameLen: seal.MaxNameLength,
+	}
+	return nil
 }

@@ -17,6 +17,8 @@ import (
 type node struct {
 	id     format.FileID
 	nodeID uint64
+	// inodeNumber is st_ino.
+	inodeNumber uint64
 	// target is the target of a symbolic link, which never changes.
 	target string
 	// owner is Options.Owner.
@@ -80,6 +82,7 @@ type nodeAttributes struct {
 // recordAttributes fills out from info, which describes n.
 func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 	*out = encodeAttributes(n.owner.applyTo(info))
+	out.Ino = n.inodeNumber
 	n.lastSeen.Store(&nodeAttributes{mode: info.Mode, gid: info.GID, parent: info.Parent, encoded: *out, generation: info.PlaintextGeneration})
 	n.seenChanges.recordSize(out.Size)
 	n.recordPermissions(getPermissions(out), info.ChangeIndex, info.AttributeVersion)
@@ -89,6 +92,9 @@ func (n *node) recordAttributes(info namespace.Info, out *fuse.Attr) {
 // nodeTable maps the kernel's node IDs to file IDs. The kernel's inode cache bounds its size.
 type nodeTable struct {
 	owner *Owner
+	rootLocation
+	// root stays in the table when the kernel forgets it.
+	root *node
 
 	mutex      sync.RWMutex
 	byNodeID   map[uint64]*node
@@ -97,10 +103,44 @@ type nodeTable struct {
 	lastNodeID uint64
 }
 
+// rootLocation is where a mount has the root of a volume.
+type rootLocation struct {
+	// rootNodeID is the volume's first node ID.
+	rootNodeID, rootInodeNumber uint64
+	// rootPath is relative to the mountpoint. It is empty or starts with a slash.
+	rootPath string
+}
+
+// newNodeTable is for a volume at the mountpoint.
 func newNodeTable(root namespace.Info, owner *Owner) *nodeTable {
-	t := &nodeTable{owner: owner, byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{}, lastNodeID: fuse.FUSE_ROOT_ID - 1}
-	t.byNodeID[secondRootID] = t.add(root, false, new(fuse.EntryOut))
+	t := newNodeTableAt(rootLocation{rootNodeID: fuse.FUSE_ROOT_ID, rootInodeNumber: getInodeNumber(format.RootID)}, root, owner)
+	t.byNodeID[secondRootID] = t.root
 	return t
+}
+
+// newNodeTableAt returns a table with one reference to its root.
+func newNodeTableAt(location rootLocation, root namespace.Info, owner *Owner) *nodeTable {
+	t := &nodeTable{
+		owner: owner, rootLocation: location, lastNodeID: location.rootNodeID - 1,
+		byNodeID: map[uint64]*node{}, byFileID: map[format.FileID]*node{}, dentries: map[entryKey]*dentry{},
+	}
+	t.root = t.add(root, false, new(fuse.EntryOut))
+	return t
+}
+
+// getInodeNumber differs from the function only for the root, whose file ID is the same in all volumes.
+func (l *rootLocation) getInodeNumber(id format.FileID) uint64 {
+	if id == format.RootID {
+		return l.rootInodeNumber
+	}
+	return getInodeNumber(id)
+}
+
+// isEmpty reports whether the kernel has forgotten every node.
+func (t *nodeTable) isEmpty() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return len(t.byNodeID) == 1 && t.root.lookupCount == 0
 }
 
 // get returns a node that a request names. The kernel forgets no node that a request uses.
@@ -139,7 +179,7 @@ func (t *nodeTable) add(info namespace.Info, isAlias bool, out *fuse.EntryOut) *
 	n := t.byFileID[info.ID]
 	if n == nil || isAlias {
 		t.lastNodeID++
-		n = &node{id: info.ID, nodeID: t.lastNodeID, target: info.Target, owner: t.owner, isAlias: isAlias}
+		n = &node{id: info.ID, nodeID: t.lastNodeID, inodeNumber: t.getInodeNumber(info.ID), target: info.Target, owner: t.owner, isAlias: isAlias}
 		t.byNodeID[n.nodeID] = n
 		if !isAlias {
 			t.byFileID[n.id] = n
@@ -180,7 +220,7 @@ func (t *nodeTable) forget(nodeID, lookupCount uint64) {
 	if n == nil || nodeID == fuse.FUSE_ROOT_ID {
 		return
 	}
-	if n.lookupCount -= lookupCount; n.lookupCount == 0 {
+	if n.lookupCount -= lookupCount; n.lookupCount == 0 && n != t.root {
 		delete(t.byNodeID, nodeID)
 		if t.byFileID[n.id] == n {
 			delete(t.byFileID, n.id)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestSuspectOffsetsRefuseUntracedRequests(t *testing.T) {
-	var f fileSystem
+	f := fileSystem{connection: new(connection)}
 	var opened openHandle
 	checkRead := func() error { return opened.checkRead(t.Context(), caller.DataRequest{}, &f.ringOffsets, false) }
 
