@@ -85,7 +85,7 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 	var server *mount.Server
 	if hasAllVolumes {
 		options.VolumeName = "all-volumes"
-		server, err = mount.MountDrive(startupContext, session, mountpoint, options)
+		server, err = mount.AttachDrive(startupContext, session, mountpoint, options)
 	} else {
 		options.VolumeName = cmp.Or(options.VolumeName, file.Volume)
 		var volume *vfs.Volume

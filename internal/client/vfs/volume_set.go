@@ -130,7 +130,8 @@ func (s *VolumeSet) classifyRefusal(ctx context.Context, name string, refusal er
 	for volume, err := range s.session.ListOwnVolumes(ctx, string(runes[:len(runes)-1])) {
 		if err != nil {
 			return err
-		} else if volume.Name == name {
+		}
+		if volume.Name == name {
 			return errcode.New(errcode.PermissionDenied, "volume %q is listed, but does not open: %v", name, refusal)
 		} else if volume.Name > name {
 			break

@@ -34,7 +34,7 @@ func getVolumeSlot(nodeID uint64) uint64 {
 // getVolumeInodeNumber returns st_ino of a volume's root. Volume IDs are random.
 func getVolumeInodeNumber(id format.VolumeID) uint64 { return uint64(id) &^ (1 << 63) }
 
-// drive is the mountedTree of MountDrive.
+// drive is the mountedTree of AttachDrive.
 type drive struct {
 	fuse.RawFileSystem
 	*connection
@@ -61,8 +61,8 @@ type driveVolume struct {
 	reference *vfs.VolumeReference
 }
 
-// MountDrive is Mount for all volumes in which the device of session has a role.
-func MountDrive(ctx context.Context, session *vfs.Client, mountpoint string, options Options) (*Server, error) {
+// AttachDrive is Mount for all volumes in which the device of session has a role.
+func AttachDrive(ctx context.Context, session *vfs.Client, mountpoint string, options Options) (*Server, error) {
 	s, err := newServer(mountpoint, options)
 	if err != nil {
 		return nil, err

@@ -19,8 +19,8 @@ func Mount(context.Context, *vfs.Inodes, string, Options) (*Server, error) {
 	return nil, fmt.Errorf("mount on %s: %w", runtime.GOOS, errors.ErrUnsupported)
 }
 
-// MountDrive fails, because only Linux is supported.
-func MountDrive(ctx context.Context, _ *vfs.Client, mountpoint string, options Options) (*Server, error) {
+// AttachDrive fails, because only Linux is supported.
+func AttachDrive(ctx context.Context, _ *vfs.Client, mountpoint string, options Options) (*Server, error) {
 	return Mount(ctx, nil, mountpoint, options)
 }
 
