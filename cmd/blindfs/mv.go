@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,9 +17,11 @@ import (
 
 func newMvCommand(app *application) *cobra.Command {
 	return &cobra.Command{
-		Use:     "mv PATH... PATH",
-		Short:   "Rename a file, or move files into a directory, within one volume",
-		Example: "  blindfs mv /draft.txt /final.txt\n  blindfs mv /a.txt /b.txt /archive",
+		Use:   "mv PATH... PATH",
+		Short: "Rename a file, or move files into a directory or another volume",
+		Long: `Within a volume, mv is atomic. To another, it copies everything first, with owners and extended attributes. It then removes
+each source file that nobody has written since its copy, and reports the others.`,
+		Example: "  blindfs mv /draft.txt /final.txt\n  blindfs mv /a.txt /b.txt /archive\n  blindfs mv acme:/closed archive:/acme",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			ctx, sources := command.Context(), arguments[:len(arguments)-1]
@@ -37,7 +41,7 @@ func newMvCommand(app *application) *cobra.Command {
 			}
 			movedPaths := map[string]bool{}
 			for _, argument := range sources {
-				err = errors.Join(err, moveFile(ctx, c, argument, target, isDirectory, movedPaths))
+				err = errors.Join(err, moveFile(command, c, argument, target, isDirectory, movedPaths))
 			}
 			return err
 		}),
@@ -55,7 +59,8 @@ func isSingleDirectory(ctx context.Context, c *connection, sources []string) boo
 }
 
 // moveFile adds the destination to movedPaths, and refuses one that is there already.
-func moveFile(ctx context.Context, c *connection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
+func moveFile(command *cobra.Command, c *connection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
+	ctx := command.Context()
 	source, err := c.openLocation(ctx, argument)
 	if err != nil {
 		return err
@@ -63,21 +68,45 @@ func moveFile(ctx context.Context, c *connection, argument string, target locati
 	if target.snapshotName != "" {
 		return errcode.New(errcode.PermissionDenied, "snapshot %q is read-only", target.snapshotName)
 	}
-	if source.volumeName != target.volumeName {
-		return errcode.New(errcode.InvalidArgument, "cannot move from volume %q to volume %q, which has other keys; use get and put",
-			source.volumeName, target.volumeName)
-	}
 	if isDirectory {
 		target.path = transfer.JoinPath(target.path, path.Base(source.path))
 	}
 	if movedPaths[target.path] {
 		return errcode.New(errcode.Exists, "%s would replace %s, which this command has just moved there", source.path, target.path)
 	}
+	if source.volumeName != target.volumeName {
+		movedPaths[target.path] = true // A move that fails can have copied and removed a part.
+		return moveToOtherVolume(command, source, target)
+	}
 	if err = checkDifferentFiles(ctx, source, target.path); err == nil {
 		err = source.volume.Rename(ctx, source.path, target.path)
 	}
 	movedPaths[target.path] = err == nil || errors.Is(err, errcode.OutcomeUnknown)
 	return err
+}
+
+// moveToOtherVolume refuses what a rename would, before it copies.
+func moveToOtherVolume(command *cobra.Command, source, target location) error {
+	ctx := command.Context()
+	if name := path.Base(source.path); name == "/" || name == "." || name == ".." {
+		return errcode.New(errcode.InvalidArgument, "source %s is the root or ends in \".\" or \"..\"; use cp -r", source.path)
+	}
+	info, err := source.volume.Lstat(ctx, source.path)
+	if err != nil {
+		return err
+	}
+	source.path, target.path = strings.TrimRight(source.path, "/"), strings.TrimRight(target.path, "/")
+	if named, err := source.volume.Lstat(ctx, source.path); err != nil || !vfs.SameFile(named, info) {
+		return cmp.Or(err, error(errcode.New(errcode.NotDirectory, "source %s is a symbolic link, but ends in a slash", source.path)))
+	}
+	if existing, err := target.volume.Lstat(ctx, target.path); err == nil && existing.IsDir() && info.IsDir() {
+		if entries, err := target.volume.ReadDir(ctx, target.path); err != nil || len(entries) > 0 {
+			return cmp.Or(err, error(errcode.New(errcode.NotEmpty, "destination %s; to merge into it, as after an interrupted move, use cp -r and then rm -r", target.path)))
+		}
+	}
+	options := transfer.Options{Progress: &transfer.Progress{}, Warn: newWarningPrinter(command)}
+	defer showProgress(command.ErrOrStderr(), &options)()
+	return transfer.Move(ctx, source.volume, source.path, target.volume, target.path, options)
 }
 
 // checkDifferentFiles refuses to move a file onto one of its own names, which would do nothing, and a symbolic link

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +25,8 @@ func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 	command.Flags().BoolVar(&options.KeepOwners, "owners", false, "keep numeric owners and groups (Linux)")
 	command.Flags().BoolVar(&options.KeepExtendedAttributes, "xattrs", false, "keep extended attributes that start with user. (Linux)")
 	command.Flags().Bool("verify", false, "then read both sides again, and compare types, contents and link targets")
-	command.Flags().Bool("dry-run", false, "only print the destination of each entry that is not excluded")
+	command.Flags().BoolVar(&options.Delete, "delete", false, "with -r, then remove the entries of the destination that the source lacks, unless they are excluded")
+	command.Flags().Bool("dry-run", false, "only print what would change: each destination, after 'delete ' for a removal")
 	options.Warn = newWarningPrinter(command)
 	if directory, err := os.UserCacheDir(); err == nil {
 		options.CheckpointDirectory = filepath.Join(directory, "blindfs", "checkpoints")
@@ -35,7 +35,7 @@ func addTransferFlags(command *cobra.Command, options *transfer.Options) {
 
 // checkStreamFlags refuses the flags that a copy from standard input or to standard output would ignore.
 func checkStreamFlags(command *cobra.Command) error {
-	for _, name := range []string{"exclude", "owners", "xattrs", "verify", "dry-run"} {
+	for _, name := range []string{"exclude", "owners", "xattrs", "verify", "dry-run", "delete"} {
 		if command.Flags().Changed(name) {
 			return errcode.New(errcode.InvalidArgument, "--%s needs a local path, not - or a descriptor", name)
 		}
@@ -47,8 +47,12 @@ func checkStreamFlags(command *cobra.Command) error {
 func (c *connection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
 	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun {
 		formatName := newNameFormatter(command.OutOrStdout())
-		options.DryRun = func(destination string) error {
-			_, err := fmt.Fprintln(command.OutOrStdout(), formatName(destination))
+		options.DryRun = func(change transfer.Change) error {
+			line := formatName(change.Destination)
+			if change.IsDeletion {
+				line = "delete " + line
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), line)
 			return err
 		}
 		return run(options)
@@ -69,7 +73,10 @@ func (c *connection) runTransfer(command *cobra.Command, options transfer.Option
 	options.Progress = &transfer.Progress{}
 	stop := showProgress(command.ErrOrStderr(), &options)
 	err := run(options)
-	if stop(); err == nil && options.Verifier != nil {
+	if stop(); options.Delete {
+		_, _ = fmt.Fprintf(command.ErrOrStderr(), "deleted %d entries\n", options.Progress.DeletedCount.Load())
+	}
+	if err == nil && options.Verifier != nil {
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "verified %d entries\n", options.Progress.VerifiedCount.Load())
 	}
 	return err
@@ -103,13 +110,8 @@ func newPutCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			isDirectory, err := target.isDirectory(ctx)
-			if err != nil {
+			if options.IsNameAppended, err = target.appendName(ctx, filepath.ToSlash(localPath), info); err != nil {
 				return err
-			}
-			if isDirectory && (!info.IsDir() || strings.HasSuffix(target.path, "/")) {
-				target.path = transfer.JoinPath(target.path, getEntryName(filepath.ToSlash(localPath)))
-				options.IsNameAppended = true
 			}
 			return c.runTransfer(command, options, arguments[1], func(options transfer.Options) error {
 				return transfer.Put(ctx, target.volume, localPath, target.path, options)

@@ -46,7 +46,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Local cluster", newDemoCommand(), newDevCommand(), newChaosCommand(app))
 	addGroup("Files",
 		newPutCommand(app), newGetCommand(app), newCatCommand(app), newWriteCommand(app), newAppendCommand(app),
-		newTruncateCommand(app), newDefragCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newMvCommand(app),
+		newTruncateCommand(app), newDefragCommand(app), newStatCommand(app), newLsCommand(app), newMkdirCommand(app), newCpCommand(app), newMvCommand(app),
 		newRmCommand(app), newTailCommand(app), newDuCommand(app), discardBrokenPipe(newMountCommand(app)), discardBrokenPipe(newServeCommand(app)))
 	addGroup("Administration",
 		newStatusCommand(app), discardBrokenPipe(newStatusPageCommand(app)), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),

@@ -29,6 +29,11 @@ func SameFile(first, second fs.FileInfo) bool {
 	return isFirstKnown && isSecondKnown && a.info.ID == b.info.ID
 }
 
+// IsDirectoryUnchanged reports whether two results of one volume describe a directory with the same entries and attributes.
+func IsDirectoryUnchanged(earlier, later fs.FileInfo) bool {
+	return SameFile(earlier, later) && earlier.(*fileInfo).info.ChangeIndex == later.(*fileInfo).info.ChangeIndex
+}
+
 type fileInfo struct {
 	name string
 	info namespace.Info

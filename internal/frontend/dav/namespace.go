@@ -323,7 +323,7 @@ func (e *exchange) copyFile(source, destination string, options vfs.PutOptions) 
 		return err
 	}
 	defer snapshot.Close()
-	return e.putFile(destination, newCopySource(snapshot), options)
+	return e.putFile(destination, vfs.NewSparseReader(snapshot, &download{snapshot: snapshot}), options)
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

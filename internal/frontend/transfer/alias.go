@@ -18,12 +18,15 @@ type aliasDetector struct {
 	firstNames map[string]string
 }
 
+// foldName is equal for the names that some file system takes for one.
+func foldName(name string) string { return cases.Fold().String(norm.NFD.String(strings.ToUpper(name))) }
+
 // checkName fails if name cannot be created beside the names of earlier calls.
 func (d *aliasDetector) checkName(name string) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
-	folded := cases.Fold().String(norm.NFD.String(strings.ToUpper(name)))
+	folded := foldName(name)
 	first, isCandidate := d.firstNames[folded]
 	if !isCandidate {
 		d.firstNames[folded] = name

@@ -100,13 +100,17 @@ func getVolumeKey(info fs.FileInfo) string {
 }
 
 func (c *copier) getVolumeVersion(ctx context.Context, path string) fileVersion {
-	info, err := c.volume.Lstat(ctx, path)
+	return c.getVersionIn(ctx, c.volume, path)
+}
+
+func (c *copier) getVersionIn(ctx context.Context, volume *vfs.Volume, path string) fileVersion {
+	info, err := volume.Lstat(ctx, path)
 	if err != nil {
 		return fileVersion{}
 	}
 	attributes, key := info.Sys().(*vfs.Attributes), getVolumeKey(info)
 	if c.KeepOwners || c.KeepExtendedAttributes {
-		extended, err := c.volume.ExtendedAttributes(ctx, path)
+		extended, err := volume.ExtendedAttributes(ctx, path)
 		if err != nil {
 			return fileVersion{}
 		}
@@ -128,6 +132,8 @@ func (c *copier) isFinishedAsListed(ctx context.Context, file *item) bool {
 	switch {
 	case len(c.checkpoint.finished) == 0 || c.KeepOwners || c.KeepExtendedAttributes:
 		return false
+	case c.isBetweenVolumes():
+		return file.listedCopy != nil && c.checkpoint.renewRecords(ctx, getVolumeKey(file.info), getVolumeKey(file.listedCopy), "")
 	case c.source == fileSystem(c.volume):
 		return c.checkpoint.renewRecords(ctx, getVolumeKey(file.info), getLocalVersion(ctx, file.destination).key, file.destination)
 	}
@@ -149,9 +155,11 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	if c.KeepOwners || c.KeepExtendedAttributes { // A copy without them is not finished.
 		source.key += fmt.Sprint(c.KeepOwners, c.KeepExtendedAttributes)
 	}
-	isUpload, localPath := c.source != fileSystem(c.volume), file.destination
+	isUpload, localPath := c.source == fileSystem(localFileSystem{}), ""
 	if isUpload {
 		localPath = file.source
+	} else if !c.isBetweenVolumes() {
+		localPath = file.destination
 	}
 	if len(c.checkpoint.finished) > 0 && c.checkpoint.renewRecords(ctx, source.key, c.getDestinationVersion(ctx, file.destination).key, localPath) {
 		c.Progress.SkippedFileCount.Add(1)
@@ -175,12 +183,15 @@ func (c *copier) copyUnlessFinished(ctx context.Context, file *item) error {
 	copied := c.getDestinationVersion(ctx, file.destination)
 	if copied.key != "" && copied.info.Size() == source.info.Size() && copied.info.ModTime().Equal(source.info.ModTime()) {
 		c.checkpoint.addRecord(computeDigest(source.key, copied.key))
-		if !hasWriteBack(localPath) {
+		if needsChecksum(localPath) {
 			c.checkpoint.addRecord(computeDigest(source.key, copied.key, fmt.Sprint(file.checksum)))
 		}
 	}
 	return nil
 }
+
+// needsChecksum takes the local side of a copy, or "" if it has none.
+func needsChecksum(localPath string) bool { return localPath != "" && !hasWriteBack(localPath) }
 
 // renewRecords reports whether an earlier run has finished the copy with these versions, and then keeps its records.
 func (c *checkpoint) renewRecords(ctx context.Context, sourceKey, copyKey, localPath string) bool {
@@ -188,7 +199,7 @@ func (c *checkpoint) renewRecords(ctx context.Context, sourceKey, copyKey, local
 	if !c.finished[versionDigest] {
 		return false
 	}
-	if !hasWriteBack(localPath) {
+	if needsChecksum(localPath) {
 		file, err := os.Open(localPath)
 		if err != nil {
 			return false

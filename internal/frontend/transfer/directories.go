@@ -26,14 +26,14 @@ func (c *copier) describeCopy(ctx context.Context, entry item, stat statFunction
 	return stat(ctx, entry.destination)
 }
 
-// startSubdirectory copies directory on another goroutine if a slot is free.
-func (c *copier) startSubdirectory(ctx context.Context, directory item) error {
+// startSubdirectory runs traverse on another goroutine if a slot is free.
+func (c *copier) startSubdirectory(ctx context.Context, traverse func() error) error {
 	if !c.directorySlots.TryAcquire(1) {
-		return c.copyDirectory(ctx, directory, c.destination.Lstat)
+		return traverse()
 	}
 	c.tasks.Go(func() error {
 		defer c.directorySlots.Release(1)
-		return c.failures.recordUnlessFatal(ctx, c.copyDirectory(ctx, directory, c.destination.Lstat))
+		return c.failures.recordUnlessFatal(ctx, traverse())
 	})
 	return nil
 }
@@ -73,6 +73,23 @@ func (c *copier) listCopies(ctx context.Context, existing fs.FileInfo, sourceEnt
 	return copies
 }
 
+// listBothSides returns the entries of directory, and describes some or all of those of its existing destination.
+func (c *copier) listBothSides(ctx context.Context, directory item, existing fs.FileInfo) (entries []fs.DirEntry, copies map[string]fs.FileInfo, err error) {
+	if entries, err = c.source.ReadDir(ctx, directory.source); err != nil {
+		return nil, nil, err
+	}
+	if !c.Delete || existing == nil {
+		return entries, c.listCopies(ctx, existing, len(entries)), nil
+	}
+	if copies, err = c.listDestination(ctx, directory.destination); err != nil {
+		return nil, nil, err
+	}
+	if c.queueDeletions(ctx, directory, entries, copies); c.destination != fileSystem(c.volume) {
+		copies = nil
+	}
+	return entries, copies, nil
+}
+
 func (c *copier) copyDirectory(ctx context.Context, directory item, stat statFunction) error {
 	existing, err := c.prepareDestination(ctx, directory, stat)
 	if err != nil {
@@ -81,11 +98,11 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat statFun
 	c.mutex.Lock()
 	c.directories = append(c.directories, directory)
 	c.mutex.Unlock()
-	entries, err := c.source.ReadDir(ctx, directory.source)
+	entries, copies, err := c.listBothSides(ctx, directory, existing)
 	if err != nil {
 		return err
 	}
-	checkName, copies := c.newNameCheck(directory.destination), c.listCopies(ctx, existing, len(entries))
+	checkName := c.newNameCheck(directory.destination)
 	for _, entry := range entries {
 		child := directory.getChild(entry.Name())
 		if child.listedCopy = copies[entry.Name()]; c.isExcluded(child.source, entry.IsDir()) {
@@ -106,17 +123,22 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat statFun
 // finishDirectories comes last, because adding an entry changes a directory's time and needs write permission. It starts
 // with the deepest, because a mode can forbid the search of a directory.
 func (c *copier) finishDirectories(ctx context.Context) error {
+	return c.visitDeepestFirst(ctx, c.directories, c.finishDirectory)
+}
+
+// visitDeepestFirst visits the entries of each depth concurrently.
+func (c *copier) visitDeepestFirst(ctx context.Context, entries []item, visit func(context.Context, item) error) error {
 	var levels [][]item
-	for _, directory := range c.directories { // A parent precedes its children.
-		if directory.depth == len(levels) {
+	for _, entry := range entries {
+		for entry.depth >= len(levels) {
 			levels = append(levels, nil)
 		}
-		levels[directory.depth] = append(levels[directory.depth], directory)
+		levels[entry.depth] = append(levels[entry.depth], entry)
 	}
 	for _, level := range slices.Backward(levels) {
 		err := c.runPhase(ctx, func(ctx context.Context) error {
-			for _, directory := range level {
-				if err := c.startTask(ctx, 1, func() error { return c.finishDirectory(ctx, directory) }); err != nil {
+			for _, entry := range level {
+				if err := c.startTask(ctx, 1, func() error { return visit(ctx, entry) }); err != nil {
 					return err
 				}
 			}
@@ -134,10 +156,15 @@ func (c *copier) finishDirectory(ctx context.Context, directory item) error {
 	if err != nil {
 		return err
 	}
-	mode := copied.Mode()&fs.ModeSetgid | c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky) // An inherited setgid bit stays.
+	mode := c.getDirectoryMode(directory, copied)
 	if copied.Mode() == fs.ModeDir|mode && copied.ModTime().Equal(directory.info.ModTime()) && !c.KeepOwners && !c.KeepExtendedAttributes {
 		return nil
 	}
 	return errors.Join(c.copyOptionalAttributes(ctx, directory, directory.destination),
 		c.copyTime(ctx, directory, directory.destination), c.setMode(ctx, directory, directory.destination, mode))
+}
+
+// getDirectoryMode keeps a setgid bit that the copy has inherited.
+func (c *copier) getDirectoryMode(directory item, copied fs.FileInfo) fs.FileMode {
+	return copied.Mode()&fs.ModeSetgid | c.getMode(directory.info)&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky)
 }

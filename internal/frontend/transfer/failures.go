@@ -41,4 +41,8 @@ func (l *failureList) recordUnlessFatal(ctx context.Context, err error) error {
 	return nil
 }
 
-func (l *failureList) getError() error { return errors.Join(l.causes...) }
+func (l *failureList) getError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return errors.Join(l.causes...)
+}

@@ -74,7 +74,8 @@ func (c *copier) copyLinkGroup(ctx context.Context, group *linkGroup) error {
 	return nil
 }
 
-func (c *copier) copyHardLink(ctx context.Context, first, link *item) error {
+func (c *copier) copyHardLink(ctx context.Context, first, link *item) (err error) {
+	defer func() { c.recordCopy(item{source: link.source, info: first.info, depth: link.depth}, err) }()
 	if existing, err := c.destination.Lstat(ctx, link.destination); err == nil {
 		if copied, err := c.destination.Lstat(ctx, first.destination); err == nil && (os.SameFile(existing, copied) || vfs.SameFile(existing, copied)) {
 			return nil

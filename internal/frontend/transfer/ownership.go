@@ -10,7 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
-// userNamespace holds the extended attributes that are copied. The others can grant privileges, and mounts do not show them.
+// userNamespace holds the extended attributes that are copied to and from a local disk. The others can grant privileges, and mounts do not show them.
 const userNamespace = "user."
 
 // copyOptionalAttributes implements Options.KeepExtendedAttributes and KeepOwners for path, which is the copy of
@@ -20,7 +20,7 @@ func (c *copier) copyOptionalAttributes(ctx context.Context, entry item, path st
 	if c.KeepExtendedAttributes && !isSymlink {
 		attributes, err := c.source.ExtendedAttributes(ctx, entry.source)
 		for name, value := range attributes {
-			if err == nil && strings.HasPrefix(name, userNamespace) {
+			if err == nil && (strings.HasPrefix(name, userNamespace) || c.isBetweenVolumes()) {
 				err = c.destination.SetExtendedAttribute(ctx, path, name, value)
 			} else if err == nil && c.destination == fileSystem(c.volume) {
 				c.attributeWarning.Do(func() {

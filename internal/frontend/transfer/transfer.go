@@ -1,4 +1,4 @@
-// Package transfer copies files and directory trees between the local disk and a volume.
+// Package transfer copies files and directory trees between the local disk and a volume, or between two volumes.
 //
 // A copy keeps permissions, modification times, symbolic links, hard links and holes, but not
 // the setuid and setgid bits of files. Each file appears at its destination atomically and
@@ -36,8 +36,10 @@ const (
 // Options configures a copy.
 type Options struct {
 	// Recursive allows the source to be a directory. The destination then becomes its copy, and keeps
-	// the entries that the source lacks.
+	// the entries that the source lacks unless Delete is set.
 	Recursive bool
+	// Delete removes the entries that the source lacks and Exclude does not match, if the copy has had no failure.
+	Delete bool
 	// IsNameAppended means that the last name of the destination is the source's, and not the user's. A symbolic
 	// link there is not followed.
 	IsNameAppended bool
@@ -51,11 +53,11 @@ type Options struct {
 	Exclude []string
 	// KeepOwners and KeepExtendedAttributes need Linux, and exclude Resume.
 	KeepOwners, KeepExtendedAttributes bool
-	// Verifier, if not nil, is the volume through another client, so that no cache stands in for the servers. After
+	// Verifier, if not nil, is the volume (of two, the destination) through another client, so that no cache stands in for the servers. After
 	// the copy, the types, contents and link targets of both sides are compared.
 	Verifier *vfs.Volume
-	// DryRun, if not nil, is given the destination of each entry that is not excluded, and nothing is copied.
-	DryRun func(destination string) error
+	// DryRun, if not nil, is given each change that the copy would make, in the order of their paths, and nothing is changed.
+	DryRun func(Change) error
 	// Progress, if not nil, is updated during the copy.
 	Progress *Progress
 	// Warn, if not nil, is told what a successful copy could not keep. It is called concurrently.
@@ -69,6 +71,8 @@ type Progress struct {
 	SkippedFileCount atomic.Int64
 	// VerifiedCount is the number of entries that equal their sources.
 	VerifiedCount atomic.Int64
+	// DeletedCount is the number of entries that Options.Delete has removed.
+	DeletedCount atomic.Int64
 }
 
 // fileSystem is one end of a copy. Paths are separated by slashes.
@@ -116,7 +120,8 @@ func getWeight(entry item) int64 { return min(1+entry.info.Size()>>20, maxFileWe
 
 type copier struct {
 	Options
-	sourceRoot          string
+	sourceRoot string
+	// volume is the destination, unless that is local.
 	volume              *vfs.Volume
 	source, destination fileSystem
 	copyContent         func(context.Context, *item) error
@@ -139,12 +144,17 @@ type copier struct {
 	// directorySlots bounds the directories that are traversed at once.
 	directorySlots *semaphore.Weighted
 
-	// mutex guards the next three fields during the traversal.
+	// mutex guards the following fields during the traversal.
 	mutex       sync.Mutex
 	linkGroups  map[any]*linkGroup // by inode
 	symlinks    []item
 	directories []item
-	failures    failureList
+	deletions   []deletionSet
+	changes     []Change
+	// copiedEntries has the files and links that have been copied, if isMove is set.
+	copiedEntries []item
+	isMove        bool
+	failures      failureList
 }
 
 // run copies source, following it if it is a symbolic link.
@@ -159,23 +169,30 @@ func (c *copier) run(ctx context.Context, source, destination string) error {
 		return err
 	}
 	if c.KeepOwners || c.KeepExtendedAttributes {
-		if runtime.GOOS != "linux" {
+		if runtime.GOOS != "linux" && !c.isBetweenVolumes() {
 			return errcode.New(errcode.InvalidArgument, "owners and extended attributes can be kept only on Linux")
 		}
 		if c.Resume {
 			return errcode.New(errcode.InvalidArgument, "--resume compares neither owners nor extended attributes; a rerun without it skips the finished files")
 		}
 	}
-	info, err := c.source.Stat(ctx, source)
+	stat := c.source.Stat
+	if c.isMove {
+		stat = c.source.Lstat
+	}
+	info, err := stat(ctx, source)
 	if err != nil {
 		return err
 	}
 	root := item{source: source, destination: destination, info: info}
+	c.linkGroups, c.directorySlots = map[any]*linkGroup{}, semaphore.NewWeighted(maxConcurrentDirectories)
 	switch c.sourceRoot, c.weight = source, semaphore.NewWeighted(maxWeight); {
 	case info.IsDir() && !c.Recursive:
 		return errcode.New(errcode.IsDirectory, "%s; pass -r to copy it with its contents", source)
+	case !info.IsDir() && c.Delete:
+		return errcode.New(errcode.InvalidArgument, "--delete needs a directory as the source, but %s is none", source)
 	case c.DryRun != nil:
-		err = c.visitSource(ctx, root, func(entry item) error { return c.DryRun(entry.destination) })
+		err = c.reportChanges(ctx, root)
 	default:
 		if err = c.copyRoot(ctx, root); err == nil && c.Verifier != nil && c.failures.getError() == nil {
 			err = c.verifyTree(ctx, root)
@@ -195,6 +212,9 @@ func (c *copier) copyRoot(ctx context.Context, root item) error {
 		existing, err := stat(ctx, destination)
 		root.replacesAnyFile = err == nil && existing.Mode().Type() == fs.ModeSymlink
 	}
+	if root.info.Mode().Type() == fs.ModeSymlink {
+		return c.copySymlink(ctx, root)
+	}
 	if !root.info.IsDir() {
 		if err := c.copyFile(ctx, &root); err != nil {
 			return err
@@ -202,7 +222,6 @@ func (c *copier) copyRoot(ctx context.Context, root item) error {
 		return c.syncDirectories(destination)
 	}
 	c.checkpoint = openCheckpoint(c.CheckpointDirectory, source, destination)
-	c.linkGroups, c.directorySlots = map[any]*linkGroup{}, semaphore.NewWeighted(maxConcurrentDirectories)
 	err := c.runPhase(ctx, func(ctx context.Context) error { return c.copyDirectory(ctx, root, stat) })
 	if c.checkpoint != nil {
 		c.checkpoint.close(err == nil)
@@ -210,6 +229,9 @@ func (c *copier) copyRoot(ctx context.Context, root item) error {
 	// Symbolic links follow all files, so that no file can be written through one.
 	if err == nil {
 		err = c.runPhase(ctx, c.copyLinks)
+	}
+	if err == nil && c.Delete {
+		err = c.deleteExtraEntries(ctx)
 	}
 	if err == nil {
 		err = errors.Join(c.syncDirectories(destination), c.finishDirectories(ctx))
@@ -243,14 +265,14 @@ func (c *copier) copyEntry(ctx context.Context, entry item) error {
 	switch entry.info.Mode().Type() {
 	case 0:
 	case fs.ModeDir:
-		return c.startSubdirectory(ctx, entry)
+		return c.startSubdirectory(ctx, func() error { return c.copyDirectory(ctx, entry, c.destination.Lstat) })
 	case fs.ModeSymlink:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.symlinks = append(c.symlinks, entry)
 		return nil
 	default:
-		return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
+		return newSpecialFileError(entry)
 	}
 	group := c.addToLinkGroup(&entry)
 	if group == nil {
@@ -261,6 +283,10 @@ func (c *copier) copyEntry(ctx context.Context, entry item) error {
 		group.isCopied = err == nil
 		return err
 	})
+}
+
+func newSpecialFileError(entry item) error {
+	return fmt.Errorf("skipped %s, a special file with mode %v", entry.source, entry.info.Mode())
 }
 
 func (c *copier) copyLinks(ctx context.Context) error {
@@ -295,14 +321,21 @@ func (c *copier) syncDirectories(root string) error {
 	return errors.Join(err, tasks.Wait())
 }
 
-func (c *copier) copyFile(ctx context.Context, file *item) error {
+// isResumed implements Options.Resume.
+func (c *copier) isResumed(ctx context.Context, file item) bool {
+	if !c.Resume {
+		return false
+	}
+	existing, err := c.describeCopy(ctx, file, c.destination.Lstat)
+	return err == nil && existing.Mode().IsRegular() && existing.Size() == file.info.Size() && existing.ModTime().Equal(file.info.ModTime())
+}
+
+func (c *copier) copyFile(ctx context.Context, file *item) (err error) {
 	defer c.Progress.FileCount.Add(1)
-	if c.Resume {
-		existing, err := c.describeCopy(ctx, *file, c.destination.Lstat)
-		if err == nil && existing.Mode().IsRegular() && existing.Size() == file.info.Size() && existing.ModTime().Equal(file.info.ModTime()) {
-			c.Progress.SkippedFileCount.Add(1)
-			return nil
-		}
+	defer func() { c.recordCopy(*file, err) }()
+	if c.isResumed(ctx, *file) {
+		c.Progress.SkippedFileCount.Add(1)
+		return nil
 	}
 	if c.checkpoint != nil {
 		return c.copyUnlessFinished(ctx, file)
@@ -310,7 +343,8 @@ func (c *copier) copyFile(ctx context.Context, file *item) error {
 	return c.copyContent(ctx, file)
 }
 
-func (c *copier) copySymlink(ctx context.Context, link item) error {
+func (c *copier) copySymlink(ctx context.Context, link item) (err error) {
+	defer func() { c.recordCopy(link, err) }()
 	target, err := c.source.Readlink(ctx, link.source)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 
 // verifyTree walks the source again, so it also covers the files that the copy skipped or never saw.
 func (c *copier) verifyTree(ctx context.Context, root item) error {
-	if c.source == fileSystem(c.volume) {
+	if c.destination == fileSystem(localFileSystem{}) {
 		c.source = c.Verifier
 	} else {
 		c.destination = c.Verifier

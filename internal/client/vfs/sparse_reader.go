@@ -1,28 +1,27 @@
-package dav
+package vfs
 
 import (
 	"io"
 	"math"
 
 	"github.com/blindfs/blindfs/internal/base/sparse"
-	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
-// copySource reads a snapshot for Volume.Put, which then keeps its holes.
-type copySource struct {
+// sparseReader reads a snapshot for Volume.Put, which then keeps its holes.
+type sparseReader struct {
 	*io.SectionReader
-	snapshot *vfs.Snapshot
+	snapshot *Snapshot
 	// dataEnd ends the run of data that SkipHole found last.
 	dataEnd int64
 }
 
-func newCopySource(snapshot *vfs.Snapshot) *copySource {
-	reader := io.NewSectionReader(&download{snapshot: snapshot}, 0, snapshot.Size())
-	return &copySource{SectionReader: reader, snapshot: snapshot}
+// NewSparseReader returns a reader of snapshot for Volume.Put. It gets the bytes from source, which reads snapshot.
+func NewSparseReader(snapshot *Snapshot, source io.ReaderAt) io.Reader {
+	return &sparseReader{SectionReader: io.NewSectionReader(source, 0, snapshot.Size()), snapshot: snapshot}
 }
 
 // SkipHole implements sparse.HoleSkipper.
-func (s *copySource) SkipHole() (run sparse.Run, err error) {
+func (s *sparseReader) SkipHole() (run sparse.Run, err error) {
 	position, _ := s.Seek(0, io.SeekCurrent)
 	start := position
 	if position >= s.dataEnd {
