@@ -80,14 +80,17 @@ func testSeekOnMovedMount(f *fixture) {
 	if os.Geteuid() != 0 {
 		f.Skip("a bind mount needs root")
 	}
-	oldPath, newPath := f.rootA, f.TempDir()
+	oldPath, volumePath, newPath := f.rootA, "", f.TempDir()
+	if *usesDrives {
+		oldPath, volumePath = filepath.Split(f.rootA)
+	}
 	moveMount := func(source, target string) {
 		require.NoError(f, unix.Mount(source, target, "", unix.MS_BIND, ""))
 		require.NoError(f, unix.Unmount(source, unix.MNT_DETACH))
 	}
 	seekAfterTruncate := func(root, name string) func(require.TestingT) {
 		f.writeFile(f.onB(name), "first record\n")
-		log := f.openFile(filepath.Join(root, f.directory, name), os.O_RDONLY)
+		log := f.openFile(filepath.Join(root, volumePath, f.directory, name), os.O_RDONLY)
 		require.NoError(f, os.Truncate(f.onB(name), 5))
 		offset, err := log.Seek(0, io.SeekEnd)
 		return func(t require.TestingT) {
