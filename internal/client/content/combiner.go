@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -15,6 +16,8 @@ const (
 	maxCombinerCount = 256
 	// maxFilteredSlotCount bounds a combiner's replay filter. The term ends when it is full.
 	maxFilteredSlotCount = 1 << 16
+	// openChunkLength is the number of operations that one goroutine decrypts, in about 0.3 ms.
+	openChunkLength = 64
 )
 
 // combiner applies other clients' mutations of one file, batch after batch, until the shard leader ends its term.
@@ -111,9 +114,23 @@ func (c *combiner) commitBatch(ctx context.Context, grant *wire.Grant) *wire.Gra
 // openBatch leaves out the operations that it cannot authenticate or has seen before. Their own clients then
 // apply them.
 func (c *combiner) openBatch(ctx context.Context, batch []*wire.QueuedOperation) []mutation {
-	mutations := make([]mutation, 0, len(batch))
-	for _, queued := range batch {
-		if m, err := c.file.openCopy(ctx, queued, c.lease.combinerID); err == nil && c.replays.admitCopy(queued) {
+	opened := make([]mutation, len(batch))
+	openChunk := func(start int) {
+		for index := start; index < min(start+openChunkLength, len(batch)); index++ {
+			if m, err := c.file.openCopy(ctx, batch[index], c.lease.combinerID); err == nil {
+				opened[index] = m
+			}
+		}
+	}
+	var opening sync.WaitGroup
+	for start := openChunkLength; start < len(batch); start += openChunkLength {
+		opening.Go(func() { openChunk(start) })
+	}
+	openChunk(0)
+	opening.Wait()
+	mutations := opened[:0]
+	for index, m := range opened {
+		if m.operation != nil && c.replays.admitCopy(batch[index]) {
 			mutations = append(mutations, m)
 		}
 	}

@@ -20,6 +20,8 @@ type draft struct {
 	hasEdge bool
 	// hole is the blocks that a kindZero removes, or nil.
 	hole *wire.BlockRange
+	// lastMerged is the last result of mergeBlock. It is the exception: a write at the end modifies it.
+	lastMerged []byte
 	// appliedCount is the number of mutations in the draft.
 	appliedCount int
 }
@@ -98,9 +100,12 @@ func (d *draft) mergeBlock(index uint64, data []byte, offset int64) ([]byte, err
 			return nil, err
 		}
 	}
-	merged := d.buffers.copyPadded(old)
-	copyOverlap(merged, start, data, offset)
-	return merged, nil
+	// No later step of a write at the end can fail.
+	if offset != d.length || len(old) == 0 || d.lastMerged == nil || &old[0] != &d.lastMerged[0] {
+		d.lastMerged = d.buffers.copyPadded(old)
+	}
+	copyOverlap(d.lastMerged, start, data, offset)
+	return d.lastMerged, nil
 }
 
 func (d *draft) truncate(length int64) error {
