@@ -17,6 +17,11 @@ var errUploadObsolete = errors.New("the blocks of the commit must be uploaded ag
 // commitDraft completes the request of an uploaded draft and sends it. If the operation has applied, the
 // response has its sealed result.
 func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) (*wire.CommitResponse, error) {
+	if t.awaitApproval != nil {
+		if err := t.awaitApproval(); err != nil {
+			return nil, err
+		}
+	}
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
 	if len(t.mutations) > 0 {
 		request.RequiredGeneration = t.file.selectRequiredGeneration(request.RequiredGeneration, supersedesEarlierCommits(request))

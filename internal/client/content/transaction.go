@@ -30,7 +30,9 @@ type transaction struct {
 	// mutations has more than one element only for a Batch, and is empty only for a combiner.
 	mutations  []mutation
 	isCreation bool
-	condition  generationCondition
+	// awaitApproval is nil, or the argument of CreateContentAfter.
+	awaitApproval func() error
+	condition     generationCondition
 	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
 	mode            modeCheck

@@ -39,12 +39,17 @@ var ErrContentsReclaimed = errors.New("the contents of the new file were reclaim
 
 // CreateContent commits generation 1 of a new file, which a directory must then link.
 func (s *Store) CreateContent(ctx context.Context, id format.FileID, data []byte) (Info, error) {
+	return s.CreateContentAfter(ctx, id, data, nil)
+}
+
+// CreateContentAfter is CreateContent, and calls awaitApproval, unless that is nil, between each upload and its commit.
+func (s *Store) CreateContentAfter(ctx context.Context, id format.FileID, data []byte, awaitApproval func() error) (Info, error) {
 	m := mutation{kind: kindWrite, data: data}
 	if len(data) == 0 {
 		m.kind = kindTruncate
 	}
 	t := s.newTransaction(id, m)
-	t.isCreation = true
+	t.isCreation, t.awaitApproval = true, awaitApproval
 	if _, err := t.run(ctx); err != nil {
 		return Info{}, err
 	}

@@ -29,6 +29,8 @@ type NewInode struct {
 	Device uint64
 	// Data is the initial contents of a regular file.
 	Data []byte
+	// Upload is nil, or the result of StartPredictedUpload for Data.
+	Upload *Upload
 	// ModifyTime, unless zero, is that of a regular file until its contents change.
 	ModifyTime time.Time
 	// IsHeld saves the round trip of an OpenHeld that follows Create.
@@ -153,7 +155,10 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 			return spare.contents, nil
 		}
 	}
-	contents, err := t.createContents(ctx, c.id, c.inode.Data)
+	contents, isUploaded, err := c.inode.Upload.finish(c)
+	if !isUploaded {
+		contents, err = t.createContents(ctx, c.id, c.inode.Data, nil)
+	}
 	if errors.Is(err, errcode.OutcomeUnknown) {
 		// Whatever became of the contents, no inode refers to them.
 		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)

@@ -18,9 +18,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// createContents is CreateContent, and discards the contents after an error that does not rule out their commit.
-func (t *Tree) createContents(ctx context.Context, id format.FileID, data []byte) (content.Info, error) {
-	contents, err := t.contents.CreateContent(ctx, id, data)
+// createContents is CreateContentAfter, and discards the contents after an error that does not rule out their commit.
+func (t *Tree) createContents(ctx context.Context, id format.FileID, data []byte, awaitApproval func() error) (content.Info, error) {
+	contents, err := t.contents.CreateContentAfter(ctx, id, data, awaitApproval)
 	if errors.Is(err, errcode.OutcomeUnknown) || errors.Is(err, errcode.Unavailable) {
 		t.discardContents(id, t.volume.Client.GetLastSessionID())
 	}

@@ -85,7 +85,7 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 // is that of an expired session, so takeSpareFile discards the file.
 func (t *Tree) addSpareFile(ctx context.Context, sessionID uint64) {
 	id, keyEpoch := t.volume.Client.NewFileID(), t.volume.Keys().Epoch()
-	contents, err := t.createContents(ctx, id, nil)
+	contents, err := t.createContents(ctx, id, nil, nil)
 	s := &t.spares
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"sync/atomic"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -42,6 +44,8 @@ type treeState struct {
 	retiredHashes *lru.Cache[epochName, []byte]
 	handles       handleTable
 	spares        spareFiles
+	// vacantTargetCount is the number of consecutive calls of RecordWriteTarget for a vacant path.
+	vacantTargetCount atomic.Int64
 }
 
 // NewTree returns the Tree of volume. contents, locks and leases must be those of the same volume.

@@ -52,14 +52,18 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 	if err != nil {
 		return err
 	}
+	upload := v.tree.StartPredictedUpload(ctx, data)
+	defer upload.Close()
 	for {
 		target, err := resolve(ctx, path, followSymlink)
-		if err != nil {
+		if v.tree.RecordWriteTarget(err == nil && !target.exists); err != nil {
 			return err
 		}
 		if !target.exists {
-			_, err = v.put(ctx, putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions}, target, bytes.NewReader(data))
+			request := putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions, upload: upload}
+			_, err = v.put(ctx, request, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
+			upload.Close()
 			err = clearSetIDOnWrite(ctx, v.requireName(path), target.info).Commit(ctx, target.info.ID, replacement)
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
@@ -161,7 +165,7 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	}
 	size, isInline := int64(len(first.Data)), first.IsLast && first.Offset == 0
 	if isInline {
-		inode.Data, inode.ModifyTime = first.Data, options.ModTime
+		inode.Data, inode.Upload, inode.ModifyTime = first.Data, request.upload, options.ModTime
 	}
 	if isInline && !target.exists && request.replacement == nil && len(options.ExtendedAttributes) == 0 {
 		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(conditional *client.Volume) error {

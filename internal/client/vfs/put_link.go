@@ -23,6 +23,8 @@ type putRequest struct {
 	policy symlinkPolicy
 	// newPermissions apply unless Mode or a replaced file has some.
 	newPermissions fs.FileMode
+	// upload is nil, or has the data of the reader.
+	upload *namespace.Upload
 	// replacement is optional.
 	replacement *exactReplacement
 	// inheritedPrefix, unless empty, selects the replaced file's extended attributes that take the place of ExtendedAttributes.
