@@ -39,7 +39,7 @@ func callTrashMethod[Request, Response any](ctx context.Context, t *Tree, method
 	client := t.volume.Client
 	ctx, cancel := client.WithTimeout(ctx)
 	defer cancel()
-	for _, getCluster := range []func(context.Context) (*wire.ClusterInfo, error){client.Meta().GetCluster, client.Meta().RefreshCluster} {
+	for _, getCluster := range []func(context.Context) (*wire.ClusterInfo, error){client.Meta().GetSummary, client.Meta().RefreshSummary} {
 		if info, err := getCluster(ctx); err != nil {
 			return nil, err
 		} else if info.Placement.MetaFeatureLevel >= format.FeatureLevel3 {

@@ -106,7 +106,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
-	cluster, err := c.meta.GetCluster(ctx)
+	cluster, err := c.meta.GetSummary(ctx)
 	if level := cluster.GetPlacement().GetFeatureLevel(); err == nil && level < format.MinFeatureLevel {
 		err = errcode.New(errcode.UnsupportedVersion, "the cluster is at feature level %d, but this client needs level %d; upgrade every server first", level, format.MinFeatureLevel)
 	}
@@ -233,7 +233,7 @@ func (c *Client) HasCachedMetaFeatureLevel(level uint32) bool {
 func (c *Client) HasMetaFeatureLevel(ctx context.Context, level uint32) (bool, error) {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
-	cluster, err := c.meta.GetCluster(ctx)
+	cluster, err := c.meta.GetSummary(ctx)
 	return cluster.GetPlacement().GetMetaFeatureLevel() >= level, err
 }
 
@@ -253,6 +253,6 @@ func (c *Client) RequireMetaFeatureLevel(ctx context.Context, level uint32, oper
 func (c *Client) refreshCluster(ctx context.Context) error {
 	ctx, cancel := c.WithTimeout(ctx)
 	defer cancel()
-	_, err := c.meta.RefreshCluster(ctx)
+	_, err := c.meta.RefreshSummary(ctx)
 	return err
 }

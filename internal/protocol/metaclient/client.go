@@ -19,6 +19,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/peer"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -68,6 +69,12 @@ type clusterCache struct {
 	refreshNumber uint64
 	// coveredEpoch is the higher of the map's epoch and the Client's notedEpoch at that time.
 	coveredEpoch uint64
+	// isSummary is set if the server has omitted the map's servers and groups.
+	isSummary bool
+}
+
+func (cache *clusterCache) isSufficient(needsGroups bool) bool {
+	return cache != nil && !(needsGroups && cache.isSummary)
 }
 
 // New returns a Client that uses seedAddresses until it has read the cluster's own list.
@@ -88,12 +95,20 @@ func NewForMetaServer(pool *rpc.Pool, ownAddress string) *Client {
 // GetCluster returns the cached layout, which the caller must not modify. It refreshes the cache if
 // that is empty or older than an epoch given to NotePlacementEpoch.
 func (c *Client) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
-	return c.loadCluster(ctx, func(cache *clusterCache) bool {
-		return c.notedEpoch.Load() <= cache.coveredEpoch
-	})
+	return c.loadCluster(ctx, true, c.coversNotedEpoch)
 }
 
-// GetCachedCluster returns the last layout that was fetched, however stale, or nil.
+// GetSummary is GetCluster for a caller that needs no storage servers or placement groups. A large map lacks those
+// until another caller has needed them.
+func (c *Client) GetSummary(ctx context.Context) (*wire.ClusterInfo, error) {
+	return c.loadCluster(ctx, false, c.coversNotedEpoch)
+}
+
+func (c *Client) coversNotedEpoch(cache *clusterCache) bool {
+	return c.notedEpoch.Load() <= cache.coveredEpoch
+}
+
+// GetCachedCluster returns the last layout that was fetched, however stale, or nil. It may be a result of GetSummary.
 func (c *Client) GetCachedCluster() *wire.ClusterInfo {
 	if cache := c.cluster.Load(); cache != nil {
 		return cache.info
@@ -104,27 +119,36 @@ func (c *Client) GetCachedCluster() *wire.ClusterInfo {
 // RefreshCluster returns the result of a linearizable read that begins after the call. Concurrent
 // callers share reads.
 func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) {
+	return c.refreshCluster(ctx, true)
+}
+
+// RefreshSummary is to RefreshCluster as GetSummary is to GetCluster.
+func (c *Client) RefreshSummary(ctx context.Context) (*wire.ClusterInfo, error) {
+	return c.refreshCluster(ctx, false)
+}
+
+func (c *Client) refreshCluster(ctx context.Context, needsGroups bool) (*wire.ClusterInfo, error) {
 	begunCount := c.refreshCount.Load()
-	return c.loadCluster(ctx, func(cache *clusterCache) bool { return cache.refreshNumber > begunCount })
+	return c.loadCluster(ctx, needsGroups, func(cache *clusterCache) bool { return cache.refreshNumber > begunCount })
 }
 
 // FollowCluster refreshes the cache until ctx ends, so that even an idle node learns of new metadata servers
 // before the ones that it knows are removed.
 func (c *Client) FollowCluster(ctx context.Context) {
-	load := c.GetCluster
+	load := c.GetSummary
 	for range periodic.ImmediateTicks(ctx, followInterval) {
 		// Other refreshes wait for this one, so it must not outlast an outage.
 		loadContext, cancel := context.WithTimeout(ctx, followTimeout)
 		_, _ = load(loadContext)
 		cancel()
-		load = c.RefreshCluster
+		load = c.RefreshSummary
 	}
 }
 
 // HasFeatureLevel reports whether every server, storage servers included, supports level. It uses the
 // cached layout, so it can turn true late, but never turns false again.
 func (c *Client) HasFeatureLevel(ctx context.Context, level uint32) (bool, error) {
-	info, err := c.GetCluster(ctx)
+	info, err := c.GetSummary(ctx)
 	return info.GetPlacement().GetFeatureLevel() >= level, err
 }
 
@@ -135,8 +159,8 @@ func (c *Client) NotePlacementEpoch(epoch uint64) {
 	}
 }
 
-func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bool) (*wire.ClusterInfo, error) {
-	if cache := c.cluster.Load(); cache != nil && isFresh(cache) {
+func (c *Client) loadCluster(ctx context.Context, needsGroups bool, isFresh func(*clusterCache) bool) (*wire.ClusterInfo, error) {
+	if cache := c.cluster.Load(); cache.isSufficient(needsGroups) && isFresh(cache) {
 		return cache.info, nil
 	}
 	select {
@@ -145,14 +169,15 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	case <-ctx.Done():
 		return nil, retry.NewTimeoutError(ctx, wire.GetCluster.Name(), nil)
 	}
-	if cache := c.cluster.Load(); cache != nil && isFresh(cache) {
+	if cache := c.cluster.Load(); cache.isSufficient(needsGroups) && isFresh(cache) {
 		return cache.info, nil
 	}
 	cache := &clusterCache{refreshNumber: c.refreshCount.Add(1), coveredEpoch: c.notedEpoch.Load()}
 	var err error
-	if cache.info, err = c.fetchCluster(ctx); err != nil {
+	if cache.info, err = c.fetchCluster(ctx, needsGroups); err != nil {
 		return nil, err
 	}
+	cache.isSummary = !needsGroups && len(cache.info.Placement.GetGroups()) == 0
 	cache.coveredEpoch = max(cache.coveredEpoch, cache.info.Placement.GetEpoch())
 	c.pool.SetClusterID(cache.info.Placement.GetClusterId())
 	c.SetServers(cache.info)
@@ -162,11 +187,17 @@ func (c *Client) loadCluster(ctx context.Context, isFresh func(*clusterCache) bo
 	return cache.info, nil
 }
 
-// fetchCluster asks any server, because after a change all clients need the placement map at once. The
-// map is sent only if it differs from the cached one.
-func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
-	known := c.GetCachedCluster().GetPlacement()
-	request := &wire.GetClusterRequest{KnownEpoch: known.GetEpoch(), SupportsAddedShards: true}
+// fetchCluster asks any server, because after a change all clients need the placement map at once. Only
+// its differences from the cached one are sent, if the server has them.
+func (c *Client) fetchCluster(ctx context.Context, needsGroups bool) (*wire.ClusterInfo, error) {
+	var known *wire.PlacementMap
+	request := &wire.GetClusterRequest{SupportsAddedShards: true}
+	if cache := c.cluster.Load(); cache.isSufficient(true) {
+		known = cache.info.Placement
+		request.KnownEpoch, request.AcceptsChanges = known.GetEpoch(), known.GetMetaFeatureLevel() >= format.FeatureLevel3
+	} else if !needsGroups {
+		request.KnownEpoch = wire.SummaryEpoch
+	}
 	info, address, err := route(ctx, c, format.ClusterGroup, c.newEndpoint(c.selectReplica()), wire.GetCluster, request)
 	if address != "" && errors.Is(err, errcode.InvalidArgument) { // The first release refuses supports_added_shards.
 		return nil, errcode.New(errcode.UnsupportedVersion, "metadata server %s is below feature level %d; upgrade every server first: %v", address, format.MinFeatureLevel, err)
@@ -174,11 +205,16 @@ func (c *Client) fetchCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info.Placement == nil {
+	switch {
+	case info.Placement != nil:
+		err = placement.Validate(info.Placement)
+	case len(info.PlacementChanges) > 0:
+		info.Placement, err = placement.ApplyChanges(known, info.PlacementChanges...)
+		info.PlacementChanges = nil
+	default:
 		info.Placement = known
-		return info, nil
 	}
-	return info, validatePlacement(info.Placement)
+	return info, err
 }
 
 // selectReplica returns a random server that is connected and responsive, or else the cluster group's leader.
@@ -190,18 +226,6 @@ func (c *Client) selectReplica() string {
 		}
 	}
 	return c.getLeader(format.ClusterGroup)
-}
-
-// validatePlacement checks the server indices, so that users of the map need not.
-func validatePlacement(placement *wire.PlacementMap) error {
-	for groupIndex, group := range placement.GetGroups() {
-		for _, serverIndex := range slices.Concat(group.Servers, group.PreviousServers) {
-			if uint64(serverIndex) >= uint64(len(placement.Servers)) {
-				return errcode.New(errcode.Corrupt, "placement group %d has server index %d, but there are %d servers", groupIndex, serverIndex, len(placement.Servers))
-			}
-		}
-	}
-	return nil
 }
 
 // GetRoundTrip returns the smoothed round-trip time to the nearest responsive metadata server, or 0 if

@@ -230,8 +230,10 @@ type HeartbeatResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// Absent if the request's placement_epoch is current.
+	// Absent if the request's placement_epoch is current, or if there are placement_changes.
 	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Only for a server that supports feature level 3.
+	PlacementChanges []*PlacementChange `protobuf:"bytes,4,rep,name=placement_changes,json=placementChanges,proto3" json:"placement_changes,omitempty"`
 	// An eviction from the trash can free space, or has just done so.
 	HasTrash      bool `protobuf:"varint,80,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -285,6 +287,13 @@ func (x *HeartbeatResponse) GetShardCount() uint32 {
 func (x *HeartbeatResponse) GetPlacement() *PlacementMap {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetPlacementChanges() []*PlacementChange {
+	if x != nil {
+		return x.PlacementChanges
 	}
 	return nil
 }
@@ -1301,13 +1310,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
 	"groupEpoch\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\bR\ablocked\"\xa5\x01\n" +
+	"\ablocked\x18\x03 \x01(\bR\ablocked\"\xec\x01\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1b\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12E\n" +
+	"\x11placement_changes\x18\x04 \x03(\v2\x18.blindfs.PlacementChangeR\x10placementChanges\x12\x1b\n" +
 	"\thas_trash\x18P \x01(\bR\bhasTrash\"\xde\x01\n" +
 	"\fStorageUsage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
@@ -1430,24 +1440,26 @@ var file_admin_proto_goTypes = []any{
 	(*ListVolumesRequest)(nil),    // 13: blindfs.ListVolumesRequest
 	(*ListVolumesResponse)(nil),   // 14: blindfs.ListVolumesResponse
 	(*PlacementMap)(nil),          // 15: blindfs.PlacementMap
-	(*Volume)(nil),                // 16: blindfs.Volume
+	(*PlacementChange)(nil),       // 16: blindfs.PlacementChange
+	(*Volume)(nil),                // 17: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
 	15, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
-	3,  // 3: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
-	6,  // 4: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
-	5,  // 5: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
-	8,  // 6: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
-	3,  // 7: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	5,  // 8: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
-	16, // 9: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 3: blindfs.HeartbeatResponse.placement_changes:type_name -> blindfs.PlacementChange
+	3,  // 4: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
+	6,  // 5: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
+	5,  // 6: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
+	8,  // 7: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
+	3,  // 8: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
+	5,  // 9: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
+	17, // 10: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

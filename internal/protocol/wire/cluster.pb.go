@@ -27,8 +27,9 @@ type ClusterInfo struct {
 	// The number of initial shards. PlacementMap.added_shard_count more follow them.
 	ShardCount    uint32   `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	MetaAddresses []string `protobuf:"bytes,2,rep,name=meta_addresses,json=metaAddresses,proto3" json:"meta_addresses,omitempty"`
-	// Absent if its epoch is the request's known_epoch.
-	Placement *PlacementMap `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Absent if its epoch is the request's known_epoch, or if there are placement_changes.
+	Placement        *PlacementMap      `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	PlacementChanges []*PlacementChange `protobuf:"bytes,4,rep,name=placement_changes,json=placementChanges,proto3" json:"placement_changes,omitempty"`
 	// The certificate names of the servers at meta_addresses.
 	MetaNames []string `protobuf:"bytes,10,rep,name=meta_names,json=metaNames,proto3" json:"meta_names,omitempty"`
 	// The server that answers moves no blocks for clients.
@@ -86,6 +87,13 @@ func (x *ClusterInfo) GetMetaAddresses() []string {
 func (x *ClusterInfo) GetPlacement() *PlacementMap {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetPlacementChanges() []*PlacementChange {
+	if x != nil {
+		return x.PlacementChanges
 	}
 	return nil
 }
@@ -158,8 +166,10 @@ func (x *GroupServers) GetServers() []uint32 {
 
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch of the placement map that the caller has, or 0.
+	// The epoch of the placement map that the caller has, or 0. The highest value lets the server omit the map's servers and groups.
 	KnownEpoch uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Needs feature level 3.
+	AcceptsChanges bool `protobuf:"varint,2,opt,name=accepts_changes,json=acceptsChanges,proto3" json:"accepts_changes,omitempty"`
 	// Required once shards were added, and unknown below feature level 1.
 	SupportsAddedShards bool `protobuf:"varint,50,opt,name=supports_added_shards,json=supportsAddedShards,proto3" json:"supports_added_shards,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -201,6 +211,13 @@ func (x *GetClusterRequest) GetKnownEpoch() uint64 {
 		return x.KnownEpoch
 	}
 	return 0
+}
+
+func (x *GetClusterRequest) GetAcceptsChanges() bool {
+	if x != nil {
+		return x.AcceptsChanges
+	}
+	return false
 }
 
 func (x *GetClusterRequest) GetSupportsAddedShards() bool {
@@ -309,6 +326,69 @@ func (x *PlacementMap) GetAddedShardCount() uint32 {
 	return 0
 }
 
+// PlacementChange turns the placement map of the previous epoch into that of its own.
+type PlacementChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new map, with only the servers and groups that are new or have changed.
+	Map *PlacementMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// The indices of those in the whole map.
+	ServerIndices []uint32 `protobuf:"varint,2,rep,packed,name=server_indices,json=serverIndices,proto3" json:"server_indices,omitempty"`
+	GroupIndices  []uint32 `protobuf:"varint,3,rep,packed,name=group_indices,json=groupIndices,proto3" json:"group_indices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementChange) Reset() {
+	*x = PlacementChange{}
+	mi := &file_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementChange) ProtoMessage() {}
+
+func (x *PlacementChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementChange.ProtoReflect.Descriptor instead.
+func (*PlacementChange) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlacementChange) GetMap() *PlacementMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *PlacementChange) GetServerIndices() []uint32 {
+	if x != nil {
+		return x.ServerIndices
+	}
+	return nil
+}
+
+func (x *PlacementChange) GetGroupIndices() []uint32 {
+	if x != nil {
+		return x.GroupIndices
+	}
+	return nil
+}
+
 type StorageServer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -333,7 +413,7 @@ type StorageServer struct {
 
 func (x *StorageServer) Reset() {
 	*x = StorageServer{}
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +425,7 @@ func (x *StorageServer) String() string {
 func (*StorageServer) ProtoMessage() {}
 
 func (x *StorageServer) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[4]
+	mi := &file_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +438,7 @@ func (x *StorageServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageServer.ProtoReflect.Descriptor instead.
 func (*StorageServer) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StorageServer) GetName() string {
@@ -439,7 +519,7 @@ type PlacementGroup struct {
 
 func (x *PlacementGroup) Reset() {
 	*x = PlacementGroup{}
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +531,7 @@ func (x *PlacementGroup) String() string {
 func (*PlacementGroup) ProtoMessage() {}
 
 func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[5]
+	mi := &file_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +544,7 @@ func (x *PlacementGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementGroup.ProtoReflect.Descriptor instead.
 func (*PlacementGroup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlacementGroup) GetServers() []uint32 {
@@ -501,7 +581,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +593,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +606,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Session) GetId() uint64 {
@@ -559,7 +639,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +651,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +664,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRequest) GetId() uint64 {
@@ -605,13 +685,17 @@ type LiveSessions struct {
 	Ids []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// Positive from feature level 2 on. A shard then retains the outcomes of the sessions that this version ends.
 	ServiceTimeNs int64 `protobuf:"varint,4,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	// Unless it is 0, the message is a difference from this version, and needs feature level 3: ids has only the sessions
+	// above that version's highest_id, and ended_ids those that have ended since, in any order.
+	BaseVersion   uint64   `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	EndedIds      []uint64 `protobuf:"varint,6,rep,packed,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LiveSessions) Reset() {
 	*x = LiveSessions{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +707,7 @@ func (x *LiveSessions) String() string {
 func (*LiveSessions) ProtoMessage() {}
 
 func (x *LiveSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +720,7 @@ func (x *LiveSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveSessions.ProtoReflect.Descriptor instead.
 func (*LiveSessions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LiveSessions) GetVersion() uint64 {
@@ -665,6 +749,20 @@ func (x *LiveSessions) GetServiceTimeNs() int64 {
 		return x.ServiceTimeNs
 	}
 	return 0
+}
+
+func (x *LiveSessions) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *LiveSessions) GetEndedIds() []uint64 {
+	if x != nil {
+		return x.EndedIds
+	}
+	return nil
 }
 
 // Volume is a directory tree with its own keys.
@@ -712,7 +810,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +822,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +835,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Volume) GetId() uint64 {
@@ -899,7 +997,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1009,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1022,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetVolumeRequest) GetName() string {
@@ -983,7 +1081,10 @@ type ClusterCommand struct {
 	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
 	SetPlacement *PlacementMap `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
-	SetDowntimes *Downtimes    `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
+	// These two need feature level 3.
+	ChangePlacement *PlacementChange `protobuf:"bytes,6,opt,name=change_placement,json=changePlacement,proto3" json:"change_placement,omitempty"`
+	StartSessionLog bool             `protobuf:"varint,7,opt,name=start_session_log,json=startSessionLog,proto3" json:"start_session_log,omitempty"`
+	SetDowntimes    *Downtimes       `protobuf:"bytes,5,opt,name=set_downtimes,json=setDowntimes,proto3" json:"set_downtimes,omitempty"`
 	// Needs feature level 2.
 	SetSessionSilences *SessionSilences `protobuf:"bytes,33,opt,name=set_session_silences,json=setSessionSilences,proto3" json:"set_session_silences,omitempty"`
 	Member             *MemberCommand   `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
@@ -1004,7 +1105,7 @@ type ClusterCommand struct {
 
 func (x *ClusterCommand) Reset() {
 	*x = ClusterCommand{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1117,7 @@ func (x *ClusterCommand) String() string {
 func (*ClusterCommand) ProtoMessage() {}
 
 func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1130,7 @@ func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCommand.ProtoReflect.Descriptor instead.
 func (*ClusterCommand) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterCommand) GetSetQuota() *Quota {
@@ -1079,6 +1180,20 @@ func (x *ClusterCommand) GetSetPlacement() *PlacementMap {
 		return x.SetPlacement
 	}
 	return nil
+}
+
+func (x *ClusterCommand) GetChangePlacement() *PlacementChange {
+	if x != nil {
+		return x.ChangePlacement
+	}
+	return nil
+}
+
+func (x *ClusterCommand) GetStartSessionLog() bool {
+	if x != nil {
+		return x.StartSessionLog
+	}
+	return false
 }
 
 func (x *ClusterCommand) GetSetDowntimes() *Downtimes {
@@ -1155,7 +1270,7 @@ type Downtimes struct {
 
 func (x *Downtimes) Reset() {
 	*x = Downtimes{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1282,7 @@ func (x *Downtimes) String() string {
 func (*Downtimes) ProtoMessage() {}
 
 func (x *Downtimes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1295,7 @@ func (x *Downtimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downtimes.ProtoReflect.Descriptor instead.
 func (*Downtimes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Downtimes) GetSeconds() []uint32 {
@@ -1202,7 +1317,7 @@ type SessionSilences struct {
 
 func (x *SessionSilences) Reset() {
 	*x = SessionSilences{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1329,7 @@ func (x *SessionSilences) String() string {
 func (*SessionSilences) ProtoMessage() {}
 
 func (x *SessionSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1342,7 @@ func (x *SessionSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSilences.ProtoReflect.Descriptor instead.
 func (*SessionSilences) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionSilences) GetTerm() uint64 {
@@ -1256,7 +1371,7 @@ type SessionSilences_Silence struct {
 
 func (x *SessionSilences_Silence) Reset() {
 	*x = SessionSilences_Silence{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1383,7 @@ func (x *SessionSilences_Silence) String() string {
 func (*SessionSilences_Silence) ProtoMessage() {}
 
 func (x *SessionSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1396,7 @@ func (x *SessionSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSilences_Silence.ProtoReflect.Descriptor instead.
 func (*SessionSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *SessionSilences_Silence) GetId() uint64 {
@@ -1309,22 +1424,24 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\fpeople.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\x84\x02\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\fpeople.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\xcb\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
 	"\x0emeta_addresses\x18\x02 \x03(\tR\rmetaAddresses\x123\n" +
-	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12\x1d\n" +
+	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12E\n" +
+	"\x11placement_changes\x18\x04 \x03(\v2\x18.blindfs.PlacementChangeR\x10placementChanges\x12\x1d\n" +
 	"\n" +
 	"meta_names\x18\n" +
 	" \x03(\tR\tmetaNames\x12*\n" +
 	"\x11is_relay_disabled\x18( \x01(\bR\x0fisRelayDisabled\x12-\n" +
 	"\x06groups\x182 \x03(\v2\x15.blindfs.GroupServersR\x06groups\"(\n" +
 	"\fGroupServers\x12\x18\n" +
-	"\aservers\x18\x01 \x03(\rR\aservers\"h\n" +
+	"\aservers\x18\x01 \x03(\rR\aservers\"\x91\x01\n" +
 	"\x11GetClusterRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\x122\n" +
+	"knownEpoch\x12'\n" +
+	"\x0faccepts_changes\x18\x02 \x01(\bR\x0eacceptsChanges\x122\n" +
 	"\x15supports_added_shards\x182 \x01(\bR\x13supportsAddedShards\"\xa5\x02\n" +
 	"\fPlacementMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
@@ -1334,7 +1451,11 @@ const file_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12,\n" +
 	"\x12meta_feature_level\x18\x05 \x01(\rR\x10metaFeatureLevel\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12*\n" +
-	"\x11added_shard_count\x183 \x01(\rR\x0faddedShardCount\"\x96\x02\n" +
+	"\x11added_shard_count\x183 \x01(\rR\x0faddedShardCount\"\x86\x01\n" +
+	"\x0fPlacementChange\x12'\n" +
+	"\x03map\x18\x01 \x01(\v2\x15.blindfs.PlacementMapR\x03map\x12%\n" +
+	"\x0eserver_indices\x18\x02 \x03(\rR\rserverIndices\x12#\n" +
+	"\rgroup_indices\x18\x03 \x03(\rR\fgroupIndices\"\x96\x02\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1355,13 +1476,15 @@ const file_cluster_proto_rawDesc = "" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\" \n" +
 	"\x0eSessionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x81\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc1\x01\n" +
 	"\fLiveSessions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x02 \x01(\x04R\thighestId\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
-	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\"\xb2\x05\n" +
+	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\x12!\n" +
+	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x1b\n" +
+	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xb2\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1395,7 +1518,7 @@ const file_cluster_proto_rawDesc = "" +
 	"afterEpoch\x12'\n" +
 	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x120\n" +
 	"\x14retained_grant_epoch\x18[ \x01(\rR\x12retainedGrantEpoch\x12+\n" +
-	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\xe7\x06\n" +
+	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\xd8\a\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
@@ -1403,7 +1526,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
-	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x127\n" +
+	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x12C\n" +
+	"\x10change_placement\x18\x06 \x01(\v2\x18.blindfs.PlacementChangeR\x0fchangePlacement\x12*\n" +
+	"\x11start_session_log\x18\a \x01(\bR\x0fstartSessionLog\x127\n" +
 	"\rset_downtimes\x18\x05 \x01(\v2\x12.blindfs.DowntimesR\fsetDowntimes\x12J\n" +
 	"\x14set_session_silences\x18! \x01(\v2\x18.blindfs.SessionSilencesR\x12setSessionSilences\x12.\n" +
 	"\x06member\x18\n" +
@@ -1437,57 +1562,61 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cluster_proto_goTypes = []any{
 	(*ClusterInfo)(nil),             // 0: blindfs.ClusterInfo
 	(*GroupServers)(nil),            // 1: blindfs.GroupServers
 	(*GetClusterRequest)(nil),       // 2: blindfs.GetClusterRequest
 	(*PlacementMap)(nil),            // 3: blindfs.PlacementMap
-	(*StorageServer)(nil),           // 4: blindfs.StorageServer
-	(*PlacementGroup)(nil),          // 5: blindfs.PlacementGroup
-	(*Session)(nil),                 // 6: blindfs.Session
-	(*SessionRequest)(nil),          // 7: blindfs.SessionRequest
-	(*LiveSessions)(nil),            // 8: blindfs.LiveSessions
-	(*Volume)(nil),                  // 9: blindfs.Volume
-	(*GetVolumeRequest)(nil),        // 10: blindfs.GetVolumeRequest
-	(*ClusterCommand)(nil),          // 11: blindfs.ClusterCommand
-	(*Downtimes)(nil),               // 12: blindfs.Downtimes
-	(*SessionSilences)(nil),         // 13: blindfs.SessionSilences
-	(*SessionSilences_Silence)(nil), // 14: blindfs.SessionSilences.Silence
-	(*Member)(nil),                  // 15: blindfs.Member
-	(*CreatorGrant)(nil),            // 16: blindfs.CreatorGrant
-	(Role)(0),                       // 17: blindfs.Role
-	(*Quota)(nil),                   // 18: blindfs.Quota
-	(*QuotaSharesChange)(nil),       // 19: blindfs.QuotaSharesChange
-	(*MemberCommand)(nil),           // 20: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),         // 21: blindfs.SnapshotCommand
-	(*ShardRecovery)(nil),           // 22: blindfs.ShardRecovery
-	(*AuditEntry)(nil),              // 23: blindfs.AuditEntry
+	(*PlacementChange)(nil),         // 4: blindfs.PlacementChange
+	(*StorageServer)(nil),           // 5: blindfs.StorageServer
+	(*PlacementGroup)(nil),          // 6: blindfs.PlacementGroup
+	(*Session)(nil),                 // 7: blindfs.Session
+	(*SessionRequest)(nil),          // 8: blindfs.SessionRequest
+	(*LiveSessions)(nil),            // 9: blindfs.LiveSessions
+	(*Volume)(nil),                  // 10: blindfs.Volume
+	(*GetVolumeRequest)(nil),        // 11: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),          // 12: blindfs.ClusterCommand
+	(*Downtimes)(nil),               // 13: blindfs.Downtimes
+	(*SessionSilences)(nil),         // 14: blindfs.SessionSilences
+	(*SessionSilences_Silence)(nil), // 15: blindfs.SessionSilences.Silence
+	(*Member)(nil),                  // 16: blindfs.Member
+	(*CreatorGrant)(nil),            // 17: blindfs.CreatorGrant
+	(Role)(0),                       // 18: blindfs.Role
+	(*Quota)(nil),                   // 19: blindfs.Quota
+	(*QuotaSharesChange)(nil),       // 20: blindfs.QuotaSharesChange
+	(*MemberCommand)(nil),           // 21: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),         // 22: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),           // 23: blindfs.ShardRecovery
+	(*AuditEntry)(nil),              // 24: blindfs.AuditEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
-	1,  // 1: blindfs.ClusterInfo.groups:type_name -> blindfs.GroupServers
-	4,  // 2: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
-	5,  // 3: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
-	15, // 4: blindfs.Volume.members:type_name -> blindfs.Member
-	16, // 5: blindfs.Volume.creator_grant:type_name -> blindfs.CreatorGrant
-	17, // 6: blindfs.Volume.role:type_name -> blindfs.Role
-	18, // 7: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	19, // 8: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
-	9,  // 9: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	3,  // 10: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	12, // 11: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	13, // 12: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
-	20, // 13: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	21, // 14: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	22, // 15: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	23, // 16: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
-	14, // 17: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 1: blindfs.ClusterInfo.placement_changes:type_name -> blindfs.PlacementChange
+	1,  // 2: blindfs.ClusterInfo.groups:type_name -> blindfs.GroupServers
+	5,  // 3: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
+	6,  // 4: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
+	3,  // 5: blindfs.PlacementChange.map:type_name -> blindfs.PlacementMap
+	16, // 6: blindfs.Volume.members:type_name -> blindfs.Member
+	17, // 7: blindfs.Volume.creator_grant:type_name -> blindfs.CreatorGrant
+	18, // 8: blindfs.Volume.role:type_name -> blindfs.Role
+	19, // 9: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	20, // 10: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
+	10, // 11: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 12: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	4,  // 13: blindfs.ClusterCommand.change_placement:type_name -> blindfs.PlacementChange
+	13, // 14: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	14, // 15: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
+	21, // 16: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	22, // 17: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	23, // 18: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	24, // 19: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
+	15, // 20: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1502,14 +1631,14 @@ func file_cluster_proto_init() {
 	file_people_proto_init()
 	file_recovery_proto_init()
 	file_snapshot_proto_init()
-	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -518,9 +518,11 @@ func (x *SweepRecord) GetReleaseLimit() uint64 {
 
 // FencePlacementCommand copies the epochs of a PlacementMap into a shard.
 type FencePlacementCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapEpoch      uint64                 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	GroupEpochs   []uint64               `protobuf:"varint,2,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	MapEpoch    uint64                 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	GroupEpochs []uint64               `protobuf:"varint,2,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
+	// The groups that group_epochs is for, or empty for all. It needs feature level 3.
+	Groups        []uint32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *FencePlacementCommand) GetMapEpoch() uint64 {
 func (x *FencePlacementCommand) GetGroupEpochs() []uint64 {
 	if x != nil {
 		return x.GroupEpochs
+	}
+	return nil
+}
+
+func (x *FencePlacementCommand) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -994,10 +1003,11 @@ const file_shard_proto_rawDesc = "" +
 	"\fswept_groups\x18\x01 \x01(\rR\vsweptGroups\x12)\n" +
 	"\x10tombstone_cursor\x18\x02 \x01(\fR\x0ftombstoneCursor\x12%\n" +
 	"\x0erelease_cursor\x18\x03 \x01(\fR\rreleaseCursor\x12#\n" +
-	"\rrelease_limit\x18\x1e \x01(\x04R\freleaseLimit\"W\n" +
+	"\rrelease_limit\x18\x1e \x01(\x04R\freleaseLimit\"o\n" +
 	"\x15FencePlacementCommand\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12!\n" +
-	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\"\x93\x01\n" +
+	"\fgroup_epochs\x18\x02 \x03(\x04R\vgroupEpochs\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\x93\x01\n" +
 	"\x12DeleteFilesCommand\x12!\n" +
 	"\fsource_shard\x18\x01 \x01(\rR\vsourceShard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +

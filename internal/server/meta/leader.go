@@ -11,8 +11,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
@@ -45,6 +43,8 @@ type shardLeader struct {
 	*shard
 	server *Server
 
+	// fencedEpoch is that of the last placement map whose moves the shard is known to enforce.
+	fencedEpoch   uint64
 	sessionCursor uint64
 	sweepCursor   content.FileKey
 	feedSamples   []feedSample
@@ -89,35 +89,29 @@ func (l *shardLeader) enableStripeRecords(ctx context.Context) (bool, error) {
 	return false, l.proposeStep(ctx, kindEnableStripeRecords, &wire.Empty{})
 }
 
-// copyFromCluster proposes the message that load builds from the cluster group, if the version
-// there is newer than the shard's.
-func (l *shardLeader) copyFromCluster(ctx context.Context, kind commandKind,
-	getShardVersion, getClusterVersion func(kv.Reader) uint64, load func(kv.Reader) rpc.Message,
-) error {
-	shardVersion, err := readLocal(l.group, getShardVersion)
-	if err != nil {
-		return err
-	}
-	message, err := readLocal(l.server.node.Group(format.ClusterGroup), func(reader kv.Reader) rpc.Message {
-		if getClusterVersion(reader) <= shardVersion {
-			return nil
-		}
-		return load(reader)
-	})
-	if err != nil || message == nil {
-		return err
-	}
-	return l.proposeStep(ctx, kind, message)
-}
-
+// fencePlacement copies the epochs of the groups that have moved. A map in which none has costs the shard nothing.
 func (l *shardLeader) fencePlacement(ctx context.Context) (bool, error) {
-	return false, l.copyFromCluster(ctx, kindFencePlacement, content.GetFenceEpoch, cluster.GetPlacementEpoch,
-		func(reader kv.Reader) rpc.Message {
-			placement := cluster.GetPlacement(reader)
-			command := &wire.FencePlacementCommand{MapEpoch: placement.Epoch}
-			for _, group := range placement.Groups {
-				command.GroupEpochs = append(command.GroupEpochs, group.Epoch)
-			}
-			return command
-		})
+	placementMap, err := l.server.features.LoadPlacement()
+	if err != nil || placementMap.GetEpoch() <= l.fencedEpoch {
+		return false, err
+	}
+	fenceEpoch, err := readLocal(l.group, content.GetFenceEpoch)
+	if err != nil {
+		return false, err
+	}
+	command, isPartial := &wire.FencePlacementCommand{MapEpoch: placementMap.Epoch}, placementMap.MetaFeatureLevel >= format.FeatureLevel3
+	for index, group := range placementMap.Groups {
+		if !isPartial {
+			command.GroupEpochs = append(command.GroupEpochs, group.Epoch)
+		} else if group.Epoch > fenceEpoch {
+			command.Groups, command.GroupEpochs = append(command.Groups, uint32(index)), append(command.GroupEpochs, group.Epoch)
+		}
+	}
+	if placementMap.Epoch > fenceEpoch && len(command.GroupEpochs) > 0 {
+		if err := l.proposeStep(ctx, kindFencePlacement, command); err != nil {
+			return false, err
+		}
+	}
+	l.fencedEpoch = placementMap.Epoch
+	return false, nil
 }

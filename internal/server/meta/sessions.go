@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
@@ -13,12 +12,26 @@ import (
 )
 
 func (l *shardLeader) copyLiveSessions(ctx context.Context) (bool, error) {
-	return false, l.copyFromCluster(ctx, kindSetLiveSessions, session.GetVersion, cluster.GetSessionsVersion,
-		func(reader kv.Reader) rpc.Message {
-			sessions := cluster.GetLiveSessions(reader)
-			sessions.ServiceTimeNs = max(int64(cluster.GetServiceTime(reader)), 1)
-			return sessions
-		})
+	var version, highestID uint64
+	err := l.group.ReadLocal(func(reader kv.Reader) error {
+		version, highestID = session.GetVersion(reader), session.GetHighestID(reader)
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	sessions, err := readLocal(l.server.node.Group(format.ClusterGroup), func(reader kv.Reader) *wire.LiveSessions {
+		if cluster.GetSessionsVersion(reader) <= version {
+			return nil
+		}
+		sessions := cluster.DescribeLiveSessions(reader, version, highestID)
+		sessions.ServiceTimeNs = max(int64(cluster.GetServiceTime(reader)), 1)
+		return sessions
+	})
+	if err != nil || sessions == nil {
+		return false, err
+	}
+	return false, l.proposeStep(ctx, kindSetLiveSessions, sessions)
 }
 
 // cleanSessions cleans the next few expired sessions. It returns to the first one after a pause.

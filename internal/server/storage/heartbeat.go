@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -70,7 +71,8 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 
 		AwaitsTrashEviction: s.awaitsTrashEviction.Swap(false),
 	}
-	if current := s.assignment.Load(); current != nil {
+	current := s.assignment.Load()
+	if current != nil {
 		request.PlacementEpoch = current.Epoch
 		request.Inventory = slices.Compact(slices.Sorted(slices.Values(append(request.Inventory, current.heldGroups...))))
 	}
@@ -95,6 +97,11 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 	}
 	s.publishClusterID()
 	s.hasTrash.Store(response.HasTrash)
+	if current != nil && len(response.PlacementChanges) > 0 {
+		if response.Placement, err = placement.ApplyChanges(current.PlacementMap, response.PlacementChanges...); err != nil {
+			return err
+		}
+	}
 	if response.Placement == nil {
 		return nil
 	}

@@ -61,9 +61,7 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 		return nil, errcode.New(errcode.InvalidArgument, "storage server %q supports feature level %d, but the cluster uses level %d; upgrade the server",
 			request.Name, request.FeatureLevel, level)
 	}
-	if request.PlacementEpoch != placementMap.Epoch {
-		response.Placement = placementMap
-	}
+	response.Placement, response.PlacementChanges = s.describePlacement(placementMap, request.PlacementEpoch, request.FeatureLevel >= format.FeatureLevel3)
 	if request.DiskStalled {
 		return response, checkInventoryAdopted(placementMap, request)
 	}
@@ -117,14 +115,14 @@ func (s *service) updatePlacement(ctx context.Context, origin *rpc.Mutation, mod
 		if err != nil {
 			return err
 		}
-		next := proto.CloneOf(previous)
+		next := placement.Clone(previous)
 		next.Epoch++
 		if changed, err := modify(next); err != nil {
 			return err
 		} else if !changed {
 			return s.recordMutation(ctx, origin)
 		}
-		err = s.proposeCommand(ctx, origin, &wire.ClusterCommand{SetPlacement: next}).err
+		err = s.proposeCommand(ctx, origin, newPlacementCommand(previous, next)).err
 		if err == nil {
 			s.logServerChanges(previous, next)
 		}

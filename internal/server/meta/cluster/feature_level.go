@@ -68,11 +68,17 @@ func (g *FeatureGate) CheckMinLevel() error {
 	return errcode.New(errcode.Unavailable, "the cluster is below feature level %d, and serves once every metadata server runs this release", format.MinFeatureLevel)
 }
 
+// LoadPlacement returns the map of the local replica or a later one, or nil before the first. The caller must not modify it.
+func (g *FeatureGate) LoadPlacement() (*wire.PlacementMap, error) {
+	err := g.group.ReadLocal(g.refreshCache)
+	return g.placementMap.Load(), err
+}
+
 func (g *FeatureGate) getCachedLevel() uint32 { return g.placementMap.Load().GetMetaFeatureLevel() }
 
 func (g *FeatureGate) refreshCache(reader kv.Reader) error {
 	for cached := g.placementMap.Load(); cached.GetEpoch() < GetPlacementEpoch(reader); cached = g.placementMap.Load() {
-		g.placementMap.CompareAndSwap(cached, GetPlacement(reader))
+		g.placementMap.CompareAndSwap(cached, updatePlacementCopy(reader, cached))
 	}
 	return nil
 }

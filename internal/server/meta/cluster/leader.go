@@ -96,6 +96,9 @@ func (s *service) runTick(ctx context.Context, current *leader, elapsed time.Dur
 	if err := s.recordServiceTime(ctx); err != nil {
 		return err
 	}
+	if err := s.startSessionLog(ctx); err != nil {
+		return err
+	}
 	if err := s.expireSessions(ctx, current); err != nil {
 		return err
 	}

@@ -24,6 +24,13 @@ func (StateMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion, auditSequence, snapshotSequence} {
 		c.raise(tx, base)
 	}
+	// No node can follow by differences across the gap in the versions.
+	for _, key := range slices.Concat(listKeys(tx, []byte{prefixPlacementChange}), listKeys(tx, []byte{prefixSessionEnd})) {
+		tx.Delete(key)
+	}
+	if firstLoggedSessionsVersion.get(tx) > 0 {
+		applyStartSessionLog(tx)
+	}
 	// A revocation may be among the lost commits.
 	for _, key := range listKeys(tx, []byte{prefixVolume}) {
 		suspendAfterRecovery(tx, wire.DecodeStored[wire.Volume](tx.Get(key)))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -50,16 +51,17 @@ func readRevokedAdministrators(reader kv.Reader) (names []string) {
 
 // FindLastPlacement needs no quorum. The map may be old, or only in the replica's log and never committed.
 func FindLastPlacement(group *consensus.Group) (last *wire.PlacementMap, err error) {
-	for _, encoded := range group.ListUnappliedCommands() {
-		if command := decodeLoggedCommand(encoded); command.GetSetPlacement().GetEpoch() > last.GetEpoch() {
-			last = command.SetPlacement
-		}
-	}
+	commands := group.ListUnappliedCommands()
 	err = group.ReadLocal(func(reader kv.Reader) error {
-		if stored := GetPlacement(reader); stored.Epoch >= last.GetEpoch() {
-			last = stored
-		}
+		last = GetPlacement(reader)
 		return nil
 	})
+	for _, encoded := range commands {
+		if command := decodeLoggedCommand(encoded); command.GetSetPlacement().GetEpoch() > last.GetEpoch() {
+			last = command.SetPlacement
+		} else if changed, err := placement.ApplyChanges(last, command.GetChangePlacement()); err == nil {
+			last = changed
+		}
+	}
 	return last, err
 }

@@ -223,9 +223,7 @@ func (s *service) handleGetCluster(ctx context.Context, peer rpc.Peer, request *
 	s.noteAdministrator(ctx, peer)
 	info := s.config.Router.DescribeServers()
 	info.IsRelayDisabled, info.ShardCount = s.config.IsRelayDisabled, s.config.ShardCount
-	if placementMap.Epoch != request.KnownEpoch {
-		info.Placement = placementMap
-	}
+	info.Placement, info.PlacementChanges = s.describePlacement(placementMap, request.KnownEpoch, request.AcceptsChanges)
 	return info, nil
 }
 
@@ -250,7 +248,7 @@ func (s *service) loadPlacement(reader kv.Reader) *wire.PlacementMap {
 		return nil
 	}
 	if placementMap.GetEpoch() != epoch {
-		placementMap = GetPlacement(reader)
+		placementMap = updatePlacementCopy(reader, placementMap)
 		s.placementMap.Store(placementMap)
 	}
 	return placementMap

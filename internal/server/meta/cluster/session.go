@@ -60,7 +60,7 @@ func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
 	id = highestSessionID.add(tx, 1)
 	tx.Set(encodeIDKey(prefixSession, id), []byte(owner))
 	sessionCount.add(tx, 1)
-	sessionsVersion.add(tx, 1)
+	advanceSessionsVersion(tx, 0)
 	return id, nil
 }
 
@@ -71,7 +71,7 @@ func applyEndSessions(tx kv.Writer, ids []uint64) {
 			addOwnedSessions(tx, string(owner), -1)
 			tx.Delete(key)
 			sessionCount.add(tx, -1)
-			sessionsVersion.add(tx, 1)
+			advanceSessionsVersion(tx, id)
 		}
 	}
 }

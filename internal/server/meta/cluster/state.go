@@ -25,6 +25,8 @@ const (
 	prefixQuotaShares  = 11 // volume ID -> wire.QuotaShares
 
 	prefixSessionSilences = 12 // -> wire.SessionSilences
+	prefixPlacementChange = 13 // epoch -> wire.PlacementChange
+	prefixSessionEnd      = 14 // version of the live sessions -> the ID of the session that it has ended
 
 	prefixSuspension       = 15 // volume name -> volume ID, from its restore until its members are confirmed
 	prefixKeyringRecord    = 16 // volume ID, epoch -> signed wire.KeyringRecord
@@ -77,6 +79,7 @@ const (
 	auditSequence
 	snapshotSequence
 	snapshotCount
+	firstLoggedSessionsVersion
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
@@ -149,6 +152,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		applyShardRecovery(tx, command.ShardRecovery)
 	case command.SetPlacement != nil:
 		result.err = applySetPlacement(tx, command.SetPlacement)
+	case command.ChangePlacement != nil:
+		result.err = applyChangePlacement(tx, command.ChangePlacement)
+	case command.StartSessionLog:
+		applyStartSessionLog(tx)
 	case command.SetDowntimes != nil:
 		tx.Set([]byte{prefixDowntimes}, wire.MustMarshal(command.SetDowntimes))
 	case command.RecordAdministrator != "":

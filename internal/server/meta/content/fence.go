@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -26,21 +27,31 @@ func (fence placementFence) getGroupEpoch(group uint32) uint64 {
 	return decodeInteger(fence[8*(1+group):])
 }
 
-// GetFenceEpoch returns the epoch of the placement map that a shard enforces.
+// GetFenceEpoch returns the epoch of the last placement map that a shard has copied. It skips maps in which no group moves.
 func GetFenceEpoch(reader kv.Reader) uint64 { return decodeInteger(loadPlacementFence(reader)) }
 
 // FencePlacement makes the shard enforce a newer placement map. No group's epoch ever decreases.
 func (b *Batch) FencePlacement(command *wire.FencePlacementCommand) error {
-	if count := len(command.GroupEpochs); count != int(b.shard.PlacementGroupCount) {
-		return newInvalidError("placement map has %d groups, expected %d", count, b.shard.PlacementGroupCount)
+	groupCount := b.shard.PlacementGroupCount
+	if count, expected := len(command.GroupEpochs), cmp.Or(len(command.Groups), int(groupCount)); count != expected {
+		return newInvalidError("placement map has %d groups, expected %d", count, expected)
 	}
 	previous := loadPlacementFence(b.tx)
 	if command.MapEpoch <= decodeInteger(previous) {
 		return nil
 	}
-	fence := binary.BigEndian.AppendUint64(make([]byte, 0, 8*(1+len(command.GroupEpochs))), command.MapEpoch)
-	for group, epoch := range command.GroupEpochs {
-		fence = binary.BigEndian.AppendUint64(fence, max(epoch, previous.getGroupEpoch(uint32(group))))
+	fence := make([]byte, 8*(1+groupCount))
+	copy(fence, previous)
+	binary.BigEndian.PutUint64(fence, command.MapEpoch)
+	for index, epoch := range command.GroupEpochs {
+		group := uint32(index)
+		if len(command.Groups) > 0 {
+			group = command.Groups[index]
+		}
+		if group >= groupCount {
+			return newInvalidError("placement group is %d, expected less than %d", group, groupCount)
+		}
+		binary.BigEndian.PutUint64(fence[8*(1+group):], max(epoch, previous.getGroupEpoch(group)))
 	}
 	b.tx.Set(placementFenceKey, fence)
 	return nil

@@ -35,6 +35,17 @@ func (list idList) decode() []uint64 {
 	return ids
 }
 
+// exclude returns a copy of list without the ascending ids, and those of them that it had.
+func (list idList) exclude(ids []uint64) (remaining idList, excluded []uint64) {
+	remaining = make(idList, 0, len(list))
+	for _, id := range ids {
+		if index, found := list.findID(id); found {
+			remaining, excluded, list = append(remaining, list[:8*index]...), append(excluded, id), list[8*(index+1):]
+		}
+	}
+	return append(remaining, list...), excluded
+}
+
 // liveSet is the shard's copy of wire.LiveSessions. It is one value, so that checking a session
 // costs one cached read.
 type liveSet struct {
@@ -89,6 +100,9 @@ func IsExpired(reader kv.Reader, id uint64) bool {
 // GetVersion returns the version of the shard's copy of the live sessions.
 func GetVersion(reader kv.Reader) uint64 { return loadLiveSet(reader).version }
 
+// GetHighestID returns the highest session ID of that version.
+func GetHighestID(reader kv.Reader) uint64 { return loadLiveSet(reader).highestID }
+
 // ListCloned returns the cloned sessions that the cluster group has yet to close.
 func ListCloned(reader kv.Reader) []uint64 { return loadLiveSet(reader).cloned.decode() }
 
@@ -103,10 +117,10 @@ func markCloned(tx kv.Writer, id uint64) {
 }
 
 // SetLiveSessions replaces the shard's copy with a newer version, and adds to ListExpired the
-// sessions that it ends and that have slots here.
+// sessions that it ends and that have slots here. It ignores a difference from another version.
 func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 	previous := loadLiveSet(tx)
-	if sessions.Version <= previous.version {
+	if sessions.Version <= previous.version || sessions.BaseVersion != 0 && sessions.BaseVersion != previous.version {
 		return nil
 	}
 	if sessions.HighestId < previous.highestID || !slices.IsSorted(sessions.Ids) {
@@ -114,8 +128,14 @@ func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 			sessions.Version, sessions.HighestId, previous.highestID)
 	}
 	next := liveSet{version: sessions.Version, highestID: sessions.HighestId}
+	var candidates []uint64
+	if sessions.BaseVersion == 0 {
+		candidates = previous.live.decode()
+	} else {
+		next.live, candidates = previous.live.exclude(slices.Sorted(slices.Values(sessions.EndedIds)))
+	}
 	for _, id := range sessions.Ids {
-		if !previous.isClosed(id) {
+		if id > previous.highestID || sessions.BaseVersion == 0 && !previous.isClosed(id) {
 			next.live = binary.BigEndian.AppendUint64(next.live, id)
 		}
 	}
@@ -126,7 +146,6 @@ func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 	}
 	next.store(tx)
 
-	candidates := previous.live.decode()
 	scanSessions(tx, prefixActive, previous.highestID, func(id uint64) bool {
 		candidates = append(candidates, id)
 		return id < next.highestID
