@@ -119,6 +119,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
 	c.StartTask(c.meta.FollowCluster)
+	c.StartTask(c.pool.CloseIdleConnections)
 	if config.Credentials != nil {
 		c.maintainCredentials(ctx)
 	}

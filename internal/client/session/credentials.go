@@ -13,6 +13,8 @@ import (
 const (
 	// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
 	credentialsInterval = time.Minute
+	// idleCredentialsInterval is the period at which a client that makes no calls asks all servers, and not only one.
+	idleCredentialsInterval = time.Hour
 	// majorityTimeout is how long fetchRevocations waits for a majority after the first answer.
 	majorityTimeout = timing.QueryTimeout
 )
@@ -20,8 +22,13 @@ const (
 // maintainCredentials updates the credentials once before it returns, so that short commands do so too,
 // and then in the background. A failure leaves the client usable, and the next period retries.
 func (c *Client) maintainCredentials(ctx context.Context) {
+	var surveyTime time.Time
 	update := func(ctx context.Context) {
-		c.fetchRevocations(ctx, c.meta.GetAddresses())
+		addresses := []string{c.meta.SelectReplica()}
+		if c.pool.TakeActivity() || time.Since(surveyTime) >= idleCredentialsInterval {
+			addresses, surveyTime = c.meta.GetAddresses(), time.Now()
+		}
+		c.fetchRevocations(ctx, addresses)
 		c.renewCertificateIfDue(ctx)
 	}
 	update(ctx)
@@ -32,7 +39,7 @@ func (c *Client) maintainCredentials(ctx context.Context) {
 	})
 }
 
-// fetchRevocations asks every metadata server, because a revoked one would withhold its own revocation.
+// fetchRevocations usually asks every metadata server, because a revoked one would withhold its own revocation.
 // It waits only for a majority, so that a server that is down causes no delay. Later answers still take effect.
 func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
 	results := make(chan error, len(addresses))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -39,7 +38,7 @@ func (k *sessionKeeper) sendRenewal(ctx context.Context, observed *session) (*wi
 	startCall := func(ctx context.Context, meta *metaclient.Client) <-chan result {
 		results := make(chan result, 1)
 		go func() {
-			reply, err := metaclient.Call(ctx, meta, format.ClusterGroup, wire.RenewSession, &wire.SessionRequest{Id: observed.id})
+			reply, err := meta.RenewSession(ctx, observed.id, observed.renewalAddress)
 			results <- result{reply, err}
 		}()
 		return results

@@ -24,9 +24,11 @@ const maxRememberedSessions = 1024
 
 // session is the immutable result of one opening or renewal.
 type session struct {
-	id        uint64
-	timeout   time.Duration
-	renewedAt time.Time
+	id      uint64
+	timeout time.Duration
+	// renewalAddress is empty unless the leader has named a server for the renewals.
+	renewalAddress string
+	renewedAt      time.Time
 	// renewedAtWall has no monotonic reading.
 	renewedAtWall time.Time
 }
@@ -109,7 +111,7 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 	if err != nil {
 		return err
 	}
-	renewed := &session{id: reply.Id, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
+	renewed := &session{id: reply.Id, renewalAddress: reply.RenewalAddress, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
 	if ids := *k.openedIDs.Load(); !k.client.IsOwnSession(renewed.id) {
 		ids = slices.Concat(ids[max(0, len(ids)+1-maxRememberedSessions):], []uint64{renewed.id})
 		k.openedIDs.Store(&ids)

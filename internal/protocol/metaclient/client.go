@@ -49,6 +49,9 @@ type Client struct {
 	leaders   atomic.Pointer[[]*rpc.Endpoint]
 	latencies atomic.Pointer[[]methodLatency]
 
+	// home is the server that has answered the last renewal, or nil.
+	home atomic.Pointer[string]
+
 	cluster atomic.Pointer[clusterCache]
 	// notedEpoch is the highest placement epoch that is known to exist.
 	notedEpoch atomic.Uint64
@@ -198,7 +201,7 @@ func (c *Client) fetchCluster(ctx context.Context, needsGroups bool) (*wire.Clus
 	} else if !needsGroups {
 		request.KnownEpoch = wire.SummaryEpoch
 	}
-	info, address, err := route(ctx, c, format.ClusterGroup, c.newEndpoint(c.selectReplica()), wire.GetCluster, request)
+	info, address, err := route(ctx, c, format.ClusterGroup, c.newEndpoint(c.SelectReplica()), wire.GetCluster, request)
 	if address != "" && errors.Is(err, errcode.InvalidArgument) { // The first release refuses supports_added_shards.
 		return nil, errcode.New(errcode.UnsupportedVersion, "metadata server %s is below feature level %d; upgrade every server first: %v", address, format.MinFeatureLevel, err)
 	}
@@ -217,8 +220,12 @@ func (c *Client) fetchCluster(ctx context.Context, needsGroups bool) (*wire.Clus
 	return info, err
 }
 
-// selectReplica returns a random server that is connected and responsive, or else the cluster group's leader.
-func (c *Client) selectReplica() string {
+// SelectReplica returns a server that is connected and responsive, or else the cluster group's leader. It prefers the
+// one that renews the session, so that an idle client needs one connection.
+func (c *Client) SelectReplica() string {
+	if home := c.home.Load(); home != nil && c.isUsable(*home) {
+		return *home
+	}
 	addresses := c.GetAddresses()
 	for _, index := range rand.Perm(len(addresses)) {
 		if status := c.getStatus(addresses[index]); !status.Unresponsive && status.RoundTrip > 0 {

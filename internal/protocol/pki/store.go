@@ -98,8 +98,14 @@ func (s *Store) reload() error {
 	if err != nil {
 		return err
 	}
-	s.credentials.Store(loaded)
+	s.adoptCredentials(loaded)
 	return s.loadRevocations()
+}
+
+func (s *Store) adoptCredentials(next *Credentials) {
+	if previous := s.credentials.Swap(next); !previous.certificate.Equal(next.certificate) {
+		s.network.ForgetSessions()
+	}
 }
 
 func (s *Store) checkIdentity(next *Credentials) error {
@@ -163,6 +169,6 @@ func (s *Store) InstallCertificate(chain [][]byte) error {
 	if err := s.checkIdentity(renewed); err != nil || !renewed.GetExpiry().After(current.GetExpiry()) {
 		return err
 	}
-	s.credentials.Store(renewed)
+	s.adoptCredentials(renewed)
 	return replacePEM(s.files.CertificatePath, certificateBlockType, chain)
 }

@@ -78,7 +78,9 @@ type clientConn struct {
 	conn            Conn
 	batch           requestBatch
 	isTickScheduled bool
-	calls           callTable
+	// idleCheckCount counts the checks of CloseIdleConnections since the last call.
+	idleCheckCount int
+	calls          callTable
 }
 
 type connFailure struct {
@@ -243,7 +245,9 @@ func (c *clientConn) addCall(call *pendingCall) (callID uint64, callCount int, e
 		return 0, 0, errcode.New(errcode.Overloaded, "connection to %s has %d calls in flight and %d unsent bytes",
 			c.target.address, c.calls.count, queuedBytes)
 	}
-	c.scheduleTickLocked()
+	if c.idleCheckCount = 0; !call.method.isLongPoll {
+		c.scheduleTickLocked()
+	}
 	call.monitored = c.monitor.RecordRequest(time.Now(), call.method.id, call.monitored.RequestSize)
 	if call.response == nil {
 		return oneWayCallID, 0, nil

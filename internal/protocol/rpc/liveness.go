@@ -115,7 +115,7 @@ func (c *clientConn) runTick() {
 
 func (c *clientConn) yieldCallsLocked(yield func(peer.Call) bool) {
 	for _, call := range c.calls.listCalls() {
-		if !yield(call.monitored) {
+		if !call.method.isLongPoll && !yield(call.monitored) {
 			return
 		}
 	}

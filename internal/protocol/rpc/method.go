@@ -24,6 +24,8 @@ type descriptor struct {
 	allowsOtherClusters bool
 	requiresClusterID   bool
 	isMutation          bool
+	isMaintenance       bool
+	isLongPoll          bool
 	// mutationID is set only by a caller, with WithMutationID.
 	mutationID []byte
 }

@@ -26,6 +26,7 @@ type Pool struct {
 	queuedBytes atomic.Int64
 	traffic     trafficCounters
 	isBatching  [RoleClient + 1]atomic.Bool
+	isActive    atomic.Bool
 	link        peer.Link
 	ticker      connTicker
 	routes      atomic.Pointer[map[string]Route]
@@ -148,6 +149,9 @@ func (p *Pool) startCall(conn *clientConn, call *pendingCall, request Message, t
 	}
 	if conn == nil {
 		return 0, newPoolClosedError()
+	}
+	if !call.method.isMaintenance && !p.isActive.Load() {
+		p.isActive.Store(true)
 	}
 	call.step = p.traffic.recordRequest(h.payloadSize, call.response == nil)
 	call.monitored.RequestSize = int32(h.payloadSize)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/executor"
@@ -61,14 +62,17 @@ func NewCheckedTLSNetwork(config *tls.Config, checkServer func(*x509.Certificate
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
-	return &TLSNetwork{config: config, checkServer: checkServer, resolver: resolver{lookUp: net.DefaultResolver.LookupNetIP}}
+	n := &TLSNetwork{config: config, checkServer: checkServer, resolver: resolver{lookUp: net.DefaultResolver.LookupNetIP}}
+	n.ForgetSessions()
+	return n
 }
 
 // TLSNetwork is the Network over TCP.
 type TLSNetwork struct {
+	// config is only cloned, so that it never gets ticket keys.
 	config      *tls.Config
+	sessions    atomic.Pointer[tlsSessions]
 	checkServer func(*x509.Certificate) error
 	resolver    resolver
 	serverConns sync.Map // *tlsConn -> the *x509.Certificate of its peer
@@ -98,7 +102,7 @@ func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, n, tls.Client)
+	return newTLSConn(conn, n, n.sessions.Load().newClientConfig(address), tls.Client)
 }
 
 // Listen implements Network.
@@ -120,7 +124,7 @@ func (l tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, l.network, tls.Server)
+	return newTLSConn(conn, l.network, l.network.sessions.Load().config, tls.Server)
 }
 
 func (l tlsListener) Address() string { return l.Addr().String() }
@@ -131,7 +135,7 @@ type tlsConn struct {
 	network *TLSNetwork
 }
 
-func newTLSConn(conn net.Conn, network *TLSNetwork, wrap func(net.Conn, *tls.Config) *tls.Conn) (Conn, error) {
+func newTLSConn(conn net.Conn, network *TLSNetwork, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) (Conn, error) {
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		conn.Close()
@@ -139,7 +143,7 @@ func newTLSConn(conn net.Conn, network *TLSNetwork, wrap func(net.Conn, *tls.Con
 	}
 	socket := &socket{Conn: conn, raw: raw}
 	socket.transfers.initialize()
-	return &tlsConn{wrap(socket, network.config), socket, network}, nil
+	return &tlsConn{wrap(socket, config), socket, network}, nil
 }
 
 func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {

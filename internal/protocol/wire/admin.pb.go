@@ -45,8 +45,10 @@ type HeartbeatRequest struct {
 	Incarnation uint64 `protobuf:"fixed64,20,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Since the last heartbeat, a put has lacked space, and was delayed only because of HeartbeatResponse.has_trash.
 	AwaitsTrashEviction bool `protobuf:"varint,80,opt,name=awaits_trash_eviction,json=awaitsTrashEviction,proto3" json:"awaits_trash_eviction,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if no request waits for the response. The leader may then delay it, and answers this query too.
+	Access        *ReadAccessRequest `protobuf:"bytes,81,opt,name=access,proto3" json:"access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -163,6 +165,13 @@ func (x *HeartbeatRequest) GetAwaitsTrashEviction() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetAccess() *ReadAccessRequest {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
 // MoveReport says that a server has reconciled a group with listings that were fenced at group_epoch.
 type MoveReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +244,9 @@ type HeartbeatResponse struct {
 	// Only for a server that supports feature level 3.
 	PlacementChanges []*PlacementChange `protobuf:"bytes,4,rep,name=placement_changes,json=placementChanges,proto3" json:"placement_changes,omitempty"`
 	// An eviction from the trash can free space, or has just done so.
-	HasTrash      bool `protobuf:"varint,80,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	HasTrash bool `protobuf:"varint,80,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	// Absent below feature level 3, and for a server that gets no access lease.
+	Access        *ReadAccessResponse `protobuf:"bytes,81,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +314,13 @@ func (x *HeartbeatResponse) GetHasTrash() bool {
 		return x.HasTrash
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetAccess() *ReadAccessResponse {
+	if x != nil {
+		return x.Access
+	}
+	return nil
 }
 
 type StorageUsage struct {
@@ -1290,7 +1308,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\"\xc3\x03\n" +
+	"\vadmin.proto\x12\ablindfs\x1a\rcluster.proto\x1a\rmembers.proto\"\xf7\x03\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1304,13 +1322,14 @@ const file_admin_proto_rawDesc = "" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1c\n" +
 	"\tinventory\x18F \x03(\rR\tinventory\x12 \n" +
 	"\vincarnation\x18\x14 \x01(\x06R\vincarnation\x122\n" +
-	"\x15awaits_trash_eviction\x18P \x01(\bR\x13awaitsTrashEviction\"]\n" +
+	"\x15awaits_trash_eviction\x18P \x01(\bR\x13awaitsTrashEviction\x122\n" +
+	"\x06access\x18Q \x01(\v2\x1a.blindfs.ReadAccessRequestR\x06access\"]\n" +
 	"\n" +
 	"MoveReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
 	"groupEpoch\x12\x18\n" +
-	"\ablocked\x18\x03 \x01(\bR\ablocked\"\xec\x01\n" +
+	"\ablocked\x18\x03 \x01(\bR\ablocked\"\xa1\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -1318,7 +1337,8 @@ const file_admin_proto_rawDesc = "" +
 	"shardCount\x123\n" +
 	"\tplacement\x18\x03 \x01(\v2\x15.blindfs.PlacementMapR\tplacement\x12E\n" +
 	"\x11placement_changes\x18\x04 \x03(\v2\x18.blindfs.PlacementChangeR\x10placementChanges\x12\x1b\n" +
-	"\thas_trash\x18P \x01(\bR\bhasTrash\"\xde\x01\n" +
+	"\thas_trash\x18P \x01(\bR\bhasTrash\x123\n" +
+	"\x06access\x18Q \x01(\v2\x1b.blindfs.ReadAccessResponseR\x06access\"\xde\x01\n" +
 	"\fStorageUsage\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
@@ -1439,27 +1459,31 @@ var file_admin_proto_goTypes = []any{
 	(*ResizeMetadataRequest)(nil), // 12: blindfs.ResizeMetadataRequest
 	(*ListVolumesRequest)(nil),    // 13: blindfs.ListVolumesRequest
 	(*ListVolumesResponse)(nil),   // 14: blindfs.ListVolumesResponse
-	(*PlacementMap)(nil),          // 15: blindfs.PlacementMap
-	(*PlacementChange)(nil),       // 16: blindfs.PlacementChange
-	(*Volume)(nil),                // 17: blindfs.Volume
+	(*ReadAccessRequest)(nil),     // 15: blindfs.ReadAccessRequest
+	(*PlacementMap)(nil),          // 16: blindfs.PlacementMap
+	(*PlacementChange)(nil),       // 17: blindfs.PlacementChange
+	(*ReadAccessResponse)(nil),    // 18: blindfs.ReadAccessResponse
+	(*Volume)(nil),                // 19: blindfs.Volume
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: blindfs.HeartbeatRequest.moves:type_name -> blindfs.MoveReport
 	3,  // 1: blindfs.HeartbeatRequest.usage:type_name -> blindfs.StorageUsage
-	15, // 2: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
-	16, // 3: blindfs.HeartbeatResponse.placement_changes:type_name -> blindfs.PlacementChange
-	3,  // 4: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
-	6,  // 5: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
-	5,  // 6: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
-	8,  // 7: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
-	3,  // 8: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
-	5,  // 9: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
-	17, // 10: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 2: blindfs.HeartbeatRequest.access:type_name -> blindfs.ReadAccessRequest
+	16, // 3: blindfs.HeartbeatResponse.placement:type_name -> blindfs.PlacementMap
+	17, // 4: blindfs.HeartbeatResponse.placement_changes:type_name -> blindfs.PlacementChange
+	18, // 5: blindfs.HeartbeatResponse.access:type_name -> blindfs.ReadAccessResponse
+	3,  // 6: blindfs.StorageStatus.usage:type_name -> blindfs.StorageUsage
+	6,  // 7: blindfs.StorageStatus.groups:type_name -> blindfs.GroupStatus
+	5,  // 8: blindfs.StorageStatus.drives:type_name -> blindfs.DriveStatus
+	8,  // 9: blindfs.ClusterStatus.nodes:type_name -> blindfs.NodeStatus
+	3,  // 10: blindfs.NodeStatus.usage:type_name -> blindfs.StorageUsage
+	5,  // 11: blindfs.NodeStatus.drives:type_name -> blindfs.DriveStatus
+	19, // 12: blindfs.ListVolumesResponse.volumes:type_name -> blindfs.Volume
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1468,6 +1492,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_members_proto_init()
 	file_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -575,6 +575,8 @@ type Session struct {
 	Id             uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	TimeoutMs      uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	PlacementEpoch uint64 `protobuf:"varint,3,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	// Unless it is empty, the server at which the client should renew, with may_be_batched.
+	RenewalAddress string `protobuf:"bytes,4,opt,name=renewal_address,json=renewalAddress,proto3" json:"renewal_address,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -630,9 +632,18 @@ func (x *Session) GetPlacementEpoch() uint64 {
 	return 0
 }
 
+func (x *Session) GetRenewalAddress() string {
+	if x != nil {
+		return x.RenewalAddress
+	}
+	return ""
+}
+
 type SessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Any server may pass the renewal on to the leader together with others. It needs feature level 3.
+	MayBeBatched  bool `protobuf:"varint,2,opt,name=may_be_batched,json=mayBeBatched,proto3" json:"may_be_batched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +685,103 @@ func (x *SessionRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *SessionRequest) GetMayBeBatched() bool {
+	if x != nil {
+		return x.MayBeBatched
+	}
+	return false
+}
+
+// RenewSessionsRequest has renewals that clients have sent to another metadata server than the leader.
+type RenewSessionsRequest struct {
+	state         protoimpl.MessageState          `protogen:"open.v1"`
+	Renewals      []*RenewSessionsRequest_Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSessionsRequest) Reset() {
+	*x = RenewSessionsRequest{}
+	mi := &file_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSessionsRequest) ProtoMessage() {}
+
+func (x *RenewSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSessionsRequest.ProtoReflect.Descriptor instead.
+func (*RenewSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RenewSessionsRequest) GetRenewals() []*RenewSessionsRequest_Renewal {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+type RenewSessionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the renewals.
+	Results       []*RenewSessionsResponse_Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSessionsResponse) Reset() {
+	*x = RenewSessionsResponse{}
+	mi := &file_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSessionsResponse) ProtoMessage() {}
+
+func (x *RenewSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSessionsResponse.ProtoReflect.Descriptor instead.
+func (*RenewSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RenewSessionsResponse) GetResults() []*RenewSessionsResponse_Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // LiveSessions lists the sessions in force. A session has expired if its ID is at most highest_id
 // and is not in ids.
 type LiveSessions struct {
@@ -695,7 +803,7 @@ type LiveSessions struct {
 
 func (x *LiveSessions) Reset() {
 	*x = LiveSessions{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +815,7 @@ func (x *LiveSessions) String() string {
 func (*LiveSessions) ProtoMessage() {}
 
 func (x *LiveSessions) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +828,7 @@ func (x *LiveSessions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveSessions.ProtoReflect.Descriptor instead.
 func (*LiveSessions) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LiveSessions) GetVersion() uint64 {
@@ -810,7 +918,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +930,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +943,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Volume) GetId() uint64 {
@@ -997,7 +1105,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1117,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1130,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetVolumeRequest) GetName() string {
@@ -1105,7 +1213,7 @@ type ClusterCommand struct {
 
 func (x *ClusterCommand) Reset() {
 	*x = ClusterCommand{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1225,7 @@ func (x *ClusterCommand) String() string {
 func (*ClusterCommand) ProtoMessage() {}
 
 func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1238,7 @@ func (x *ClusterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCommand.ProtoReflect.Descriptor instead.
 func (*ClusterCommand) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterCommand) GetSetQuota() *Quota {
@@ -1270,7 +1378,7 @@ type Downtimes struct {
 
 func (x *Downtimes) Reset() {
 	*x = Downtimes{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1390,7 @@ func (x *Downtimes) String() string {
 func (*Downtimes) ProtoMessage() {}
 
 func (x *Downtimes) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1403,7 @@ func (x *Downtimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downtimes.ProtoReflect.Descriptor instead.
 func (*Downtimes) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Downtimes) GetSeconds() []uint32 {
@@ -1317,7 +1425,7 @@ type SessionSilences struct {
 
 func (x *SessionSilences) Reset() {
 	*x = SessionSilences{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1437,7 @@ func (x *SessionSilences) String() string {
 func (*SessionSilences) ProtoMessage() {}
 
 func (x *SessionSilences) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1450,7 @@ func (x *SessionSilences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSilences.ProtoReflect.Descriptor instead.
 func (*SessionSilences) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionSilences) GetTerm() uint64 {
@@ -1359,6 +1467,120 @@ func (x *SessionSilences) GetSessions() []*SessionSilences_Silence {
 	return nil
 }
 
+type RenewSessionsRequest_Renewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The name in the client's certificate.
+	Owner         string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSessionsRequest_Renewal) Reset() {
+	*x = RenewSessionsRequest_Renewal{}
+	mi := &file_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSessionsRequest_Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSessionsRequest_Renewal) ProtoMessage() {}
+
+func (x *RenewSessionsRequest_Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSessionsRequest_Renewal.ProtoReflect.Descriptor instead.
+func (*RenewSessionsRequest_Renewal) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *RenewSessionsRequest_Renewal) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RenewSessionsRequest_Renewal) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+type RenewSessionsResponse_Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent after an error.
+	Session       *Session `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	ErrorCode     uint32   `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string   `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewSessionsResponse_Result) Reset() {
+	*x = RenewSessionsResponse_Result{}
+	mi := &file_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewSessionsResponse_Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewSessionsResponse_Result) ProtoMessage() {}
+
+func (x *RenewSessionsResponse_Result) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewSessionsResponse_Result.ProtoReflect.Descriptor instead.
+func (*RenewSessionsResponse_Result) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *RenewSessionsResponse_Result) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *RenewSessionsResponse_Result) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *RenewSessionsResponse_Result) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 type SessionSilences_Silence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1371,7 +1593,7 @@ type SessionSilences_Silence struct {
 
 func (x *SessionSilences_Silence) Reset() {
 	*x = SessionSilences_Silence{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1605,7 @@ func (x *SessionSilences_Silence) String() string {
 func (*SessionSilences_Silence) ProtoMessage() {}
 
 func (x *SessionSilences_Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1618,7 @@ func (x *SessionSilences_Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSilences_Silence.ProtoReflect.Descriptor instead.
 func (*SessionSilences_Silence) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *SessionSilences_Silence) GetId() uint64 {
@@ -1469,14 +1691,28 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"a\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x8a\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\" \n" +
+	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\x12'\n" +
+	"\x0frenewal_address\x18\x04 \x01(\tR\x0erenewalAddress\"F\n" +
 	"\x0eSessionRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xc1\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
+	"\x0emay_be_batched\x18\x02 \x01(\bR\fmayBeBatched\"\x8a\x01\n" +
+	"\x14RenewSessionsRequest\x12A\n" +
+	"\brenewals\x18\x01 \x03(\v2%.blindfs.RenewSessionsRequest.RenewalR\brenewals\x1a/\n" +
+	"\aRenewal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xd2\x01\n" +
+	"\x15RenewSessionsResponse\x12?\n" +
+	"\aresults\x18\x01 \x03(\v2%.blindfs.RenewSessionsResponse.ResultR\aresults\x1ax\n" +
+	"\x06Result\x12*\n" +
+	"\asession\x18\x01 \x01(\v2\x10.blindfs.SessionR\asession\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xc1\x01\n" +
 	"\fLiveSessions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1562,33 +1798,37 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cluster_proto_goTypes = []any{
-	(*ClusterInfo)(nil),             // 0: blindfs.ClusterInfo
-	(*GroupServers)(nil),            // 1: blindfs.GroupServers
-	(*GetClusterRequest)(nil),       // 2: blindfs.GetClusterRequest
-	(*PlacementMap)(nil),            // 3: blindfs.PlacementMap
-	(*PlacementChange)(nil),         // 4: blindfs.PlacementChange
-	(*StorageServer)(nil),           // 5: blindfs.StorageServer
-	(*PlacementGroup)(nil),          // 6: blindfs.PlacementGroup
-	(*Session)(nil),                 // 7: blindfs.Session
-	(*SessionRequest)(nil),          // 8: blindfs.SessionRequest
-	(*LiveSessions)(nil),            // 9: blindfs.LiveSessions
-	(*Volume)(nil),                  // 10: blindfs.Volume
-	(*GetVolumeRequest)(nil),        // 11: blindfs.GetVolumeRequest
-	(*ClusterCommand)(nil),          // 12: blindfs.ClusterCommand
-	(*Downtimes)(nil),               // 13: blindfs.Downtimes
-	(*SessionSilences)(nil),         // 14: blindfs.SessionSilences
-	(*SessionSilences_Silence)(nil), // 15: blindfs.SessionSilences.Silence
-	(*Member)(nil),                  // 16: blindfs.Member
-	(*CreatorGrant)(nil),            // 17: blindfs.CreatorGrant
-	(Role)(0),                       // 18: blindfs.Role
-	(*Quota)(nil),                   // 19: blindfs.Quota
-	(*QuotaSharesChange)(nil),       // 20: blindfs.QuotaSharesChange
-	(*MemberCommand)(nil),           // 21: blindfs.MemberCommand
-	(*SnapshotCommand)(nil),         // 22: blindfs.SnapshotCommand
-	(*ShardRecovery)(nil),           // 23: blindfs.ShardRecovery
-	(*AuditEntry)(nil),              // 24: blindfs.AuditEntry
+	(*ClusterInfo)(nil),                  // 0: blindfs.ClusterInfo
+	(*GroupServers)(nil),                 // 1: blindfs.GroupServers
+	(*GetClusterRequest)(nil),            // 2: blindfs.GetClusterRequest
+	(*PlacementMap)(nil),                 // 3: blindfs.PlacementMap
+	(*PlacementChange)(nil),              // 4: blindfs.PlacementChange
+	(*StorageServer)(nil),                // 5: blindfs.StorageServer
+	(*PlacementGroup)(nil),               // 6: blindfs.PlacementGroup
+	(*Session)(nil),                      // 7: blindfs.Session
+	(*SessionRequest)(nil),               // 8: blindfs.SessionRequest
+	(*RenewSessionsRequest)(nil),         // 9: blindfs.RenewSessionsRequest
+	(*RenewSessionsResponse)(nil),        // 10: blindfs.RenewSessionsResponse
+	(*LiveSessions)(nil),                 // 11: blindfs.LiveSessions
+	(*Volume)(nil),                       // 12: blindfs.Volume
+	(*GetVolumeRequest)(nil),             // 13: blindfs.GetVolumeRequest
+	(*ClusterCommand)(nil),               // 14: blindfs.ClusterCommand
+	(*Downtimes)(nil),                    // 15: blindfs.Downtimes
+	(*SessionSilences)(nil),              // 16: blindfs.SessionSilences
+	(*RenewSessionsRequest_Renewal)(nil), // 17: blindfs.RenewSessionsRequest.Renewal
+	(*RenewSessionsResponse_Result)(nil), // 18: blindfs.RenewSessionsResponse.Result
+	(*SessionSilences_Silence)(nil),      // 19: blindfs.SessionSilences.Silence
+	(*Member)(nil),                       // 20: blindfs.Member
+	(*CreatorGrant)(nil),                 // 21: blindfs.CreatorGrant
+	(Role)(0),                            // 22: blindfs.Role
+	(*Quota)(nil),                        // 23: blindfs.Quota
+	(*QuotaSharesChange)(nil),            // 24: blindfs.QuotaSharesChange
+	(*MemberCommand)(nil),                // 25: blindfs.MemberCommand
+	(*SnapshotCommand)(nil),              // 26: blindfs.SnapshotCommand
+	(*ShardRecovery)(nil),                // 27: blindfs.ShardRecovery
+	(*AuditEntry)(nil),                   // 28: blindfs.AuditEntry
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1597,26 +1837,29 @@ var file_cluster_proto_depIdxs = []int32{
 	5,  // 3: blindfs.PlacementMap.servers:type_name -> blindfs.StorageServer
 	6,  // 4: blindfs.PlacementMap.groups:type_name -> blindfs.PlacementGroup
 	3,  // 5: blindfs.PlacementChange.map:type_name -> blindfs.PlacementMap
-	16, // 6: blindfs.Volume.members:type_name -> blindfs.Member
-	17, // 7: blindfs.Volume.creator_grant:type_name -> blindfs.CreatorGrant
-	18, // 8: blindfs.Volume.role:type_name -> blindfs.Role
-	19, // 9: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
-	20, // 10: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
-	10, // 11: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	3,  // 12: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	4,  // 13: blindfs.ClusterCommand.change_placement:type_name -> blindfs.PlacementChange
-	13, // 14: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	14, // 15: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
-	21, // 16: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	22, // 17: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	23, // 18: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	24, // 19: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
-	15, // 20: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 6: blindfs.RenewSessionsRequest.renewals:type_name -> blindfs.RenewSessionsRequest.Renewal
+	18, // 7: blindfs.RenewSessionsResponse.results:type_name -> blindfs.RenewSessionsResponse.Result
+	20, // 8: blindfs.Volume.members:type_name -> blindfs.Member
+	21, // 9: blindfs.Volume.creator_grant:type_name -> blindfs.CreatorGrant
+	22, // 10: blindfs.Volume.role:type_name -> blindfs.Role
+	23, // 11: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
+	24, // 12: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
+	12, // 13: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 14: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	4,  // 15: blindfs.ClusterCommand.change_placement:type_name -> blindfs.PlacementChange
+	15, // 16: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	16, // 17: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
+	25, // 18: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	26, // 19: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	27, // 20: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	28, // 21: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
+	19, // 22: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	7,  // 23: blindfs.RenewSessionsResponse.Result.session:type_name -> blindfs.Session
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1631,14 +1874,14 @@ func file_cluster_proto_init() {
 	file_people_proto_init()
 	file_recovery_proto_init()
 	file_snapshot_proto_init()
-	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

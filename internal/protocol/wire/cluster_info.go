@@ -10,3 +10,7 @@ const SummaryEpoch = math.MaxUint64
 func (x *ClusterInfo) CountShards() uint32 {
 	return x.GetShardCount() + x.GetPlacement().GetAddedShardCount()
 }
+
+// LargeStorageCount is the number of storage servers from which their periodic requests are rarer and share work, because
+// those would keep the metadata servers busy.
+const LargeStorageCount = 64

@@ -8,5 +8,5 @@ var (
 	ListGroup        = rpc.NewMethod[ListGroupRequest, ListGroupResponse](51, "ListGroup", rpc.RoleMeta, rpc.RoleStorage, rpc.RoleClient)
 	ResolveFragments = rpc.NewMethod[ResolveFragmentsRequest, ResolveFragmentsResponse](52, "ResolveFragments", rpc.RoleMeta, rpc.RoleStorage, rpc.RoleClient)
 	GetGroupDigest   = rpc.NewMethod[GetGroupDigestRequest, GetGroupDigestResponse](53, "GetGroupDigest", rpc.RoleMeta, rpc.RoleStorage)
-	WatchFeeds       = rpc.NewMethod[WatchFeedsRequest, WatchFeedsResponse](54, "WatchFeeds", rpc.RoleMeta, rpc.RoleStorage)
+	WatchFeeds       = rpc.NewMethod[WatchFeedsRequest, WatchFeedsResponse](54, "WatchFeeds", rpc.RoleMeta, rpc.RoleStorage).AsLongPoll()
 )

@@ -58,8 +58,10 @@ type Gate struct {
 
 	// leaseEnd is the time from startTime at which the lease ends, or 0 before the first.
 	leaseEnd atomic.Int64
-	version  atomic.Uint64
-	renewals singleflight.Group
+	// externalLeaseEnd is the last leaseEnd that BeginRefresh has obtained.
+	externalLeaseEnd atomic.Int64
+	version          atomic.Uint64
+	renewals         singleflight.Group
 
 	roles                 sync.Map // membership -> wire.Role
 	keyEpochs             sync.Map // volume ID -> uint32
@@ -102,8 +104,23 @@ func (g *Gate) Run(ctx context.Context) {
 	defer saver.Wait()
 	saver.Go(func() { g.keepRevocationsSaved(ctx) })
 	for range periodic.ImmediateTicks(ctx, refreshInterval) {
+		if time.Duration(g.externalLeaseEnd.Load())-time.Since(g.startTime) > LeaseTimeout-3*refreshInterval/2 {
+			continue
+		}
 		if _, err := g.readFacts(ctx, &wire.ReadAccessRequest{}); err != nil {
 			g.logger.Debug("access log refresh failed", "error", err)
+		}
+	}
+}
+
+// BeginRefresh lets a caller renew the lease within a request of its own, which spares Run one. The caller passes the
+// Source's answer to query to finish.
+func (g *Gate) BeginRefresh() (query *wire.ReadAccessRequest, finish func(*wire.ReadAccessResponse)) {
+	query = &wire.ReadAccessRequest{AfterVersion: g.version.Load()}
+	leaseEnd := time.Since(g.startTime) + LeaseTimeout
+	return query, func(answer *wire.ReadAccessResponse) {
+		if g.recordAnswer(query, answer, leaseEnd) {
+			g.externalLeaseEnd.Store(int64(leaseEnd))
 		}
 	}
 }

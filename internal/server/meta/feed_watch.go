@@ -17,8 +17,9 @@ import (
 const (
 	// feedCheckInterval is the longest time that a watcher waits beside a new record. Commits never wake a watcher.
 	feedCheckInterval = 250 * time.Millisecond
-	// maxWatchDuration and watchReadTimeout add up to less than a storage server's call timeout.
-	maxWatchDuration = 3 * time.Second
+	// A watch lasts until watchMargin before its caller's deadline, but at least minWatchDuration.
+	minWatchDuration = 3 * time.Second
+	watchMargin      = 2 * watchReadTimeout
 	watchReadTimeout = time.Second
 )
 
@@ -63,7 +64,8 @@ func (s *Server) handleWatchFeeds(ctx context.Context, _ rpc.Peer, request *wire
 	if len(request.Feeds) > topology.MaxGroupCount {
 		return nil, errcode.New(errcode.TooLarge, "request has %d feeds, expected at most %d", len(request.Feeds), topology.MaxGroupCount)
 	}
-	timeout := time.NewTimer(maxWatchDuration)
+	deadline, _ := ctx.Deadline()
+	timeout := time.NewTimer(max(minWatchDuration, max(time.Until(deadline), 0)-watchMargin))
 	defer timeout.Stop()
 	for {
 		changed := s.feedSignal.subscribe()

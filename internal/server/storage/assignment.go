@@ -52,6 +52,9 @@ func newAssignment(placementMap *wire.PlacementMap, shardCount uint32, name stri
 	return a
 }
 
+// isLarge accepts a nil assignment.
+func (a *assignment) isLarge() bool { return a != nil && len(a.Servers) >= wire.LargeStorageCount }
+
 // parseRange validates a range and computes its placement group.
 func (a *assignment) parseRange(encoded *wire.FragmentRange) (fragment.Range, error) {
 	file, err := format.ParseID[format.FileID](encoded.GetFile())

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/blindfs/blindfs/internal/base/progress"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -71,7 +70,11 @@ func (s *Server) watchFeeds(ctx context.Context, leader string, followers []*fol
 	for _, f := range followers {
 		request.Feeds = append(request.Feeds, &wire.WatchFeedsRequest_Feed{Shard: f.shard, Cursor: f.cursor.Load()})
 	}
-	callContext, cancel := progress.WithTimeout(ctx, s.config.CallTimeout)
+	timeout := s.config.CallTimeout
+	if current.isLarge() {
+		timeout *= 2
+	}
+	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := wire.WatchFeeds.Call(callContext, s.pool, leader, request)
 	for index, f := range followers {

@@ -26,7 +26,21 @@ type heartbeatState struct {
 
 // refreshAssignment returns once a heartbeat that began after the call has installed the current
 // map of this directory's cluster. Concurrent callers share one heartbeat.
-func (s *Server) refreshAssignment(ctx context.Context) error {
+func (s *Server) refreshAssignment(ctx context.Context) error { return s.runHeartbeat(ctx, false) }
+
+// newHeartbeatSender returns the periodic task. In a large cluster it skips every second period.
+func (s *Server) newHeartbeatSender() func(context.Context) error {
+	var isSkipped bool
+	return func(ctx context.Context) error {
+		current := s.assignment.Load()
+		if isSkipped = !isSkipped && current.isLarge(); isSkipped {
+			return nil
+		}
+		return s.runHeartbeat(ctx, current != nil)
+	}
+}
+
+func (s *Server) runHeartbeat(ctx context.Context, renewsLease bool) error {
 	startCount := s.heartbeats.startCount.Load()
 	if err := s.heartbeats.lock.Acquire(ctx, 1); err != nil {
 		return errcode.New(errcode.Unavailable, "wait for the placement map: %v", err)
@@ -36,7 +50,7 @@ func (s *Server) refreshAssignment(ctx context.Context) error {
 		return nil
 	}
 	startCount = s.heartbeats.startCount.Add(1)
-	if err := s.sendHeartbeat(ctx); err != nil {
+	if err := s.sendHeartbeat(ctx, renewsLease); err != nil {
 		return err
 	}
 	s.heartbeats.lastSuccess = startCount
@@ -53,7 +67,7 @@ func (s *Server) publishClusterID() {
 	s.rpcServer.SetClusterID(clusterID)
 }
 
-func (s *Server) sendHeartbeat(ctx context.Context) error {
+func (s *Server) sendHeartbeat(ctx context.Context, renewsLease bool) error {
 	if s.ctx.Err() != nil {
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped", s.config.Name)
 	}
@@ -76,6 +90,10 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		request.PlacementEpoch = current.Epoch
 		request.Inventory = slices.Compact(slices.Sorted(slices.Values(append(request.Inventory, current.heldGroups...))))
 	}
+	query, finishRefresh := s.gate.BeginRefresh()
+	if renewsLease {
+		request.Access = query
+	}
 	response, err := callMeta(ctx, s, format.ClusterGroup, wire.Heartbeat, request)
 	if errors.Is(err, rpc.ErrOtherCluster) { // A majority of the metadata servers have refused.
 		s.fail(errcode.New(errcode.InvalidArgument, "register storage server: %v", err))
@@ -96,6 +114,9 @@ func (s *Server) sendHeartbeat(ctx context.Context) error {
 		return errcode.New(errcode.Unavailable, "storage server %q has stopped: %v", s.config.Name, err)
 	}
 	s.publishClusterID()
+	if response.Access != nil {
+		finishRefresh(response.Access)
+	}
 	s.hasTrash.Store(response.HasTrash)
 	if current != nil && len(response.PlacementChanges) > 0 {
 		if response.Placement, err = placement.ApplyChanges(current.PlacementMap, response.PlacementChanges...); err != nil {

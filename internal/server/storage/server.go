@@ -189,7 +189,7 @@ func Start(config Config) (*Server, error) {
 		case <-s.ctx.Done():
 		}
 	})
-	s.startTask("heartbeat", config.HeartbeatInterval, s.refreshAssignment)
+	s.startTask("heartbeat", config.HeartbeatInterval, s.newHeartbeatSender())
 	return s, nil
 }
 

@@ -92,18 +92,22 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	return answer
 }
 
-// handleReadAccess grants a lease with its answer, and so refuses a retired storage server.
 func (s *service) handleReadAccess(ctx context.Context, peer rpc.Peer, query *wire.ReadAccessRequest) (answer *wire.ReadAccessResponse, err error) {
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
-		if placementMap := s.loadPlacement(reader); placementMap != nil {
-			if index, found := placement.FindServer(placementMap, peer.Name); found && isRetired(placementMap, index) {
-				return errcode.New(errcode.Unavailable, "storage server %q is marked down and holds no group", peer.Name)
-			}
-		}
-		answer = readAccess(reader, query)
-		return nil
+		answer, err = s.grantAccessLease(reader, peer, query)
+		return err
 	})
 	return answer, err
+}
+
+// grantAccessLease grants a lease with its answer, and so refuses a retired storage server.
+func (s *service) grantAccessLease(reader kv.Reader, peer rpc.Peer, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
+	if placementMap := s.loadPlacement(reader); placementMap != nil {
+		if index, found := placement.FindServer(placementMap, peer.Name); found && isRetired(placementMap, index) {
+			return nil, errcode.New(errcode.Unavailable, "storage server %q is marked down and holds no group", peer.Name)
+		}
+	}
+	return readAccess(reader, query), nil
 }
 
 // proposeAndEnforce applies a command that adds to the access log. It returns once every shard has

@@ -16,10 +16,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
 // MaxStorageServers is the number of storage servers that can register.
 const MaxStorageServers = 4096
+
+// heartbeatBatchInterval is the period at which the heartbeats of a large cluster share one confirmation of the leadership.
+const heartbeatBatchInterval = 100 * time.Millisecond
 
 // heartbeat is the newest heartbeat of a storage server. It is immutable.
 type heartbeat struct {
@@ -43,6 +47,10 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 	if request.Name != peer.Name {
 		return nil, errcode.New(errcode.PermissionDenied, "storage server %q presented the certificate of %q", request.Name, peer.Name)
 	}
+	if known := s.placementMap.Load(); request.Access != nil && len(known.GetServers()) >= wire.LargeStorageCount && known.Epoch == request.PlacementEpoch {
+		now := time.Now()
+		_ = periodic.Sleep(ctx, now.Truncate(heartbeatBatchInterval).Add(heartbeatBatchInterval).Sub(now)) // The read fails too.
+	}
 	current, err := s.getLeader()
 	if err != nil {
 		return nil, err
@@ -62,6 +70,12 @@ func (s *service) handleHeartbeat(ctx context.Context, peer rpc.Peer, request *w
 			request.Name, request.FeatureLevel, level)
 	}
 	response.Placement, response.PlacementChanges = s.describePlacement(placementMap, request.PlacementEpoch, request.FeatureLevel >= format.FeatureLevel3)
+	if request.Access != nil {
+		_ = s.group.ReadLocal(func(reader kv.Reader) (err error) { // The read of the map has confirmed the leadership.
+			response.Access, err = s.grantAccessLease(reader, peer, request.Access)
+			return err
+		})
+	}
 	if request.DiskStalled {
 		return response, checkInventoryAdopted(placementMap, request)
 	}

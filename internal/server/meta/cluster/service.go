@@ -136,6 +136,7 @@ type service struct {
 
 	features      *FeatureGate
 	renewalLeases renewalLeases
+	renewals      renewalBatcher
 	creationLocks [creationLockCount]chan struct{}
 	// activeSnapshotIDs has the snapshot that the holder of each of those locks is creating, or 0.
 	activeSnapshotIDs [creationLockCount]atomic.Uint64
@@ -153,6 +154,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.GetCluster.Handle(server, s.handleGetCluster)
 	wire.OpenSession.Handle(server, s.handleOpenSession)
 	wire.RenewSession.Handle(server, s.handleRenewSession)
+	wire.RenewSessions.Handle(server, s.handleRenewSessions)
 	wire.CloseSession.Handle(server, s.handleCloseSession)
 	wire.CreateVolume.HandleMutation(server, s.handleCreateVolume)
 	wire.GetVolume.Handle(server, s.handleGetVolume)

@@ -84,39 +84,6 @@ func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.
 	return s.readSession(ctx, peer, result.sessionID)
 }
 
-func (s *service) handleRenewSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
-	if err := s.group.AwaitLeader(ctx); err != nil {
-		return nil, err
-	}
-	current, err := s.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	// The lease is found before the read. If it is absent, either the session is too new to be
-	// tracked and will get a full timeout, or it has ended and the read says so.
-	current.mutex.Lock()
-	lease := current.sessions[request.Id]
-	current.mutex.Unlock()
-	session, err := s.readSession(ctx, peer, request.Id)
-	if err != nil || lease == nil {
-		return session, err
-	}
-	current.mutex.Lock()
-	lease.renewalTime, lease.graceEnd = current.serviceTime, 0
-	isExpiring, mayBeRecorded := lease.expiring, lease.mayBeRecorded
-	current.mutex.Unlock()
-	if isExpiring {
-		return nil, errcode.New(errcode.Unavailable, "renew session %d: its expiry is being committed", request.Id)
-	}
-	if mayBeRecorded {
-		// The next leader would otherwise end the session before the timeout that this reply grants.
-		if err := s.recordSilences(ctx, current, lease); err != nil {
-			return nil, err
-		}
-	}
-	return session, nil
-}
-
 func (s *service) handleCloseSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Empty, error) {
 	_, err := s.readSession(ctx, peer, request.Id)
 	switch errcode.GetCode(err) {
@@ -132,17 +99,25 @@ func (s *service) handleCloseSession(ctx context.Context, peer rpc.Peer, request
 // readSession checks linearizably that the session is live and belongs to peer.
 func (s *service) readSession(ctx context.Context, peer rpc.Peer, id uint64) (session *wire.Session, err error) {
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
-		owner := reader.Get(encodeIDKey(prefixSession, id))
-		if owner == nil {
-			return errcode.New(errcode.SessionExpired, "session %d is not live", id)
-		}
-		if string(owner) != peer.Name {
-			return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", id, peer.Name)
-		}
-		session = &wire.Session{Id: id, TimeoutMs: uint32(s.config.SessionTimeout.Milliseconds()), PlacementEpoch: GetPlacementEpoch(reader)}
-		return nil
+		session, err = s.loadSession(reader, peer.Name, id, s.listRenewalAddresses(reader))
+		return err
 	})
 	return session, err
+}
+
+func (s *service) loadSession(reader kv.Reader, caller string, id uint64, renewalAddresses []string) (*wire.Session, error) {
+	owner := reader.Get(encodeIDKey(prefixSession, id))
+	if owner == nil {
+		return nil, errcode.New(errcode.SessionExpired, "session %d is not live", id)
+	}
+	if string(owner) != caller {
+		return nil, errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", id, caller)
+	}
+	session := &wire.Session{Id: id, TimeoutMs: uint32(s.config.SessionTimeout.Milliseconds()), PlacementEpoch: GetPlacementEpoch(reader)}
+	if len(renewalAddresses) > 0 {
+		session.RenewalAddress = renewalAddresses[id%uint64(len(renewalAddresses))]
+	}
+	return session, nil
 }
 
 // endSessions ends the sessions and then forgets their leases.

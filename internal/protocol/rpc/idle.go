@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+const (
+	// IdleTimeout is the time without a call after which CloseIdleConnections closes a connection.
+	IdleTimeout    = 90 * time.Second
+	idleCheckCount = 6
+)
+
+// AsMaintenance declares that an idle client calls the method too, so that it does not count for TakeActivity.
+func (m *Method[Request, Response]) AsMaintenance() *Method[Request, Response] {
+	m.isMaintenance = true
+	return m
+}
+
+// AsLongPoll declares that the server holds a call until it has news. Waiting for it causes no pings, so only the
+// caller's context ends a call to a silent server.
+func (m *Method[Request, Response]) AsLongPoll() *Method[Request, Response] {
+	m.isLongPoll = true
+	return m
+}
+
+// TakeActivity reports whether a call other than maintenance has started since its own last call.
+func (p *Pool) TakeActivity() bool { return p.isActive.Swap(false) }
+
+// CloseIdleConnections runs until ctx ends. The pool forgets a connection that it closes, so its server does not count as
+// unresponsive, and only the next call dials it again.
+func (p *Pool) CloseIdleConnections(ctx context.Context) {
+	for range periodic.Ticks(ctx, IdleTimeout/idleCheckCount) {
+		var idle []*clientConn
+		p.mutex.Lock()
+		for target, conn := range p.conns {
+			if conn.countIdleCheck() {
+				idle = append(idle, conn)
+				delete(p.conns, target)
+			}
+		}
+		p.mutex.Unlock()
+		for _, conn := range idle {
+			conn.fail(errcode.New(errcode.Unavailable, "connection to %s was closed after %v without a call", conn.target.address, IdleTimeout))
+		}
+	}
+}
+
+// countIdleCheck reports whether the connection has been idle for IdleTimeout. A failed one is never idle: it holds no
+// resources, and records that its server is unresponsive.
+func (c *clientConn) countIdleCheck() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.idleCheckCount++; c.calls.count > 0 || c.sender.queuedBytes.Load() > 0 || c.monitor.GetHealth().Unresponsive {
+		c.idleCheckCount = 0
+	}
+	return c.idleCheckCount > idleCheckCount
+}
