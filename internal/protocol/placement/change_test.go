@@ -75,7 +75,7 @@ func FuzzApplyChanges(f *testing.F) {
 	f.Add(wire.MustMarshal(placement.ComputeChange(base, next)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var change wire.PlacementChange
-		if change.UnmarshalVT(encoded) != nil {
+		if change.UnmarshalVTUnsafe(encoded) != nil {
 			return
 		}
 		if changed, err := placement.ApplyChanges(base, &change); err == nil {

@@ -122,6 +122,9 @@ func (s *Server) Serve(listener Listener) error {
 		listener.Close()
 		return nil
 	}
+	if _, isSimulated := listener.(interface{ UsesNoDescriptors() }); isSimulated {
+		s.maxConnCount = maxServerConns
+	}
 	s.goroutines.Add(1)
 	s.mutex.Unlock()
 	defer s.goroutines.Done()

@@ -122,6 +122,7 @@ func (c *conn) closeLocked(localErr, remoteErr error) {
 	c.err, c.output.endErr = localErr, remoteErr
 	c.output.notifyChange()
 	c.input.discard()
+	c.output.traffic[0].ConnectionCount--
 	delete(c.net.conns, c)
 }
 

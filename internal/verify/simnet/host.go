@@ -83,6 +83,9 @@ type listener struct {
 
 func (l *listener) Address() string { return l.address }
 
+// UsesNoDescriptors exempts a server from the descriptor limit of the process.
+func (*listener) UsesNoDescriptors() {}
+
 func (l *listener) Accept() (rpc.Conn, error) {
 	l.host.net.mutex.Lock()
 	defer l.host.net.mutex.Unlock()

@@ -22,7 +22,9 @@ const (
 
 // pipe is one direction of a connection. Net.mutex guards it.
 type pipe struct {
-	link    link
+	link link
+	// traffic has the totals of the sender and of the receiver.
+	traffic [2]*Traffic
 	random  *rand.Rand
 	changed *sync.Cond
 	// wakeReader is nil unless the reader is attached. isReaderWaiting is set from its rpc.ErrWouldBlock until the next change.
@@ -56,7 +58,9 @@ func (n *Net) newPipeLocked(l link) *pipe {
 	n.dialCounts[l]++
 	hash := fnv.New64a()
 	fmt.Fprintf(hash, "%q %q %d", l.from, l.to, n.dialCounts[l])
-	return &pipe{link: l, random: rand.New(rand.NewPCG(n.seed, hash.Sum64())), changed: sync.NewCond(&n.mutex)}
+	traffic := [2]*Traffic{n.getTrafficLocked(l.from), n.getTrafficLocked(l.to)}
+	traffic[0].ConnectionCount++
+	return &pipe{link: l, traffic: traffic, random: rand.New(rand.NewPCG(n.seed, hash.Sum64())), changed: sync.NewCond(&n.mutex)}
 }
 
 func (p *pipe) notifyChange() {
@@ -78,7 +82,7 @@ func (p *pipe) write(data []byte, faults Faults) bool {
 		stream, p.hasPreamble = stream[rpc.PreambleSize:], true
 	}
 	for size := rpc.GetFrameSize(stream); size > 0; size = rpc.GetFrameSize(stream) {
-		if p.hasLostFrame || p.drawEvent(faults.ResetRate) {
+		if p.countFrame(size); p.hasLostFrame || p.drawEvent(faults.ResetRate) {
 			return false
 		}
 		if p.hasLostFrame = p.drawEvent(faults.LossRate); !p.hasLostFrame {

@@ -60,6 +60,7 @@ type Net struct {
 	addressOwners map[string]string
 	conns         map[*conn]struct{}
 	dialCounts    map[link]uint64
+	traffic       map[string]*Traffic
 	lastPort      int
 	// busyUntil has the end of the last segment on each shared link, whose other host is "".
 	busyUntil map[link]time.Time
@@ -71,7 +72,7 @@ func New[Seed int | int64 | uint64](seed Seed) *Net {
 		seed: uint64(seed), hostFaults: map[string]Faults{}, blocked: map[link]bool{}, isolated: map[string]bool{},
 		paused: map[string]bool{}, hosts: map[string][]*host{}, listeners: map[string]*listener{},
 		conns: map[*conn]struct{}{}, dialCounts: map[link]uint64{}, addressOwners: map[string]string{},
-		busyUntil: map[link]time.Time{}, linkFaults: map[link]Faults{},
+		busyUntil: map[link]time.Time{}, linkFaults: map[link]Faults{}, traffic: map[string]*Traffic{},
 	}
 	n.topologyChanged = sync.NewCond(&n.mutex)
 	return n
@@ -82,7 +83,9 @@ func New[Seed int | int64 | uint64](seed Seed) *Net {
 // same name to restart a crashed host.
 func (n *Net) NewHost(name string, peer rpc.Peer) rpc.Network {
 	h := &host{net: n, name: name, peer: peer}
-	n.update(func() { n.hosts[name] = append(n.hosts[name], h) })
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hosts[name] = append(n.hosts[name], h)
 	return h
 }
 
