@@ -5,6 +5,7 @@
 // Invariants:
 //
 //   - An assigned group has ReplicaCount distinct servers, in as many failure domains as possible.
+//   - As far as that allows, each server has groups in proportion to its capacity.
 //   - A server that leaves a group stays in its previous_servers until the move ends.
 //   - A move ends only when all of the group's servers are up and hold everything that was committed
 //     before it began, so ending it never leaves a fragment with fewer copies than can be made.

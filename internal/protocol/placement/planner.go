@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 type planner struct {
 	*wire.PlacementMap
 	loads      []int        // by server: the number of groups that it serves
+	weights    []float64    // by server: its capacity
 	domains    []int        // by server: the index of its failure domain
 	candidates []uint32     // the servers that can take groups
 	copying    map[int]bool // the moving groups in which a server is copying data
@@ -22,6 +24,7 @@ type planner struct {
 
 func newPlanner(placementMap *wire.PlacementMap) *planner {
 	p := &planner{PlacementMap: placementMap, loads: make([]int, len(placementMap.Servers)), copying: map[int]bool{}}
+	p.weights = listWeights(placementMap.Servers)
 	domainIndices := map[string]int{}
 	for index, server := range p.Servers {
 		if _, found := domainIndices[server.FailureDomain]; !found {
@@ -38,6 +41,21 @@ func newPlanner(placementMap *wire.PlacementMap) *planner {
 		}
 	}
 	return p
+}
+
+// listWeights gives a server of unknown capacity the mean of the others.
+func listWeights(servers []*wire.StorageServer) []float64 {
+	var sum, knownCount float64
+	for _, server := range servers {
+		if server.CapacityBytes > 0 {
+			sum, knownCount = sum+float64(server.CapacityBytes), knownCount+1
+		}
+	}
+	weights := make([]float64, len(servers))
+	for index, server := range servers {
+		weights[index] = cmp.Or(float64(server.CapacityBytes), sum/max(knownCount, 1), 1)
+	}
+	return weights
 }
 
 func (p *planner) isCandidate(server uint32) bool {
@@ -152,28 +170,44 @@ func (p *planner) spreadDomains(maxMoves int) {
 }
 
 // balanceLoads always takes from the most loaded server that can give, so no group moves twice.
-// Each move lowers the sum of the squared loads, so balancing terminates.
+// Each move lowers the sum of the servers' squared loads over their weights, so balancing terminates.
 func (p *planner) balanceLoads(maxMoves int) {
-	for sources := p.candidates; len(sources) > 0 && len(p.copying) < maxMoves; {
-		sources = p.sortByLoad(sources)
-		if !p.unloadServer(sources[0]) {
+	sources, lowestCost := p.sortByLoad(p.candidates), p.findLowestCost()
+	for len(sources) > 0 && len(p.copying) < maxMoves {
+		if p.unloadServer(sources[0], lowestCost) {
+			sources, lowestCost = p.sortByLoad(sources), p.findLowestCost()
+		} else {
 			sources = sources[1:]
 		}
 	}
 }
 
-// unloadServer moves one group from source to the least loaded server that can take one, if that
-// improves the balance.
-func (p *planner) unloadServer(source uint32) bool {
-	lowestLoad := p.loads[source]
+// getAdditionCost returns by how much one more group on server raises the sum that balanceLoads lowers.
+func (p *planner) getAdditionCost(server uint32) float64 {
+	return float64(2*p.loads[server]+1) / p.weights[server]
+}
+
+// getRemovalGain returns by how much one group less lowers that sum.
+func (p *planner) getRemovalGain(server uint32) float64 {
+	return float64(2*p.loads[server]-1) / p.weights[server]
+}
+
+func (p *planner) findLowestCost() float64 {
+	lowestCost := math.Inf(1)
 	for _, server := range p.candidates {
 		if p.space.hasRoom(server) {
-			lowestLoad = min(lowestLoad, p.loads[server])
+			lowestCost = min(lowestCost, p.getAdditionCost(server))
 		}
 	}
-	bestGroup, bestTarget, bestLoad := -1, uint32(0), p.loads[source]-1
+	return lowestCost
+}
+
+// unloadServer moves one group from source to the least loaded server that can take one, if that
+// improves the balance.
+func (p *planner) unloadServer(source uint32, lowestCost float64) bool {
+	bestGroup, bestTarget, bestCost := -1, uint32(0), p.getRemovalGain(source)
 	for index, group := range p.Groups {
-		if bestLoad <= lowestLoad {
+		if bestCost <= lowestCost {
 			break
 		}
 		if !slices.Contains(group.Servers, source) || !p.isSettled(group) {
@@ -181,8 +215,8 @@ func (p *planner) unloadServer(source uint32) bool {
 		}
 		others := removeServer(group.Servers, source)
 		target, found := p.selectTarget(index, others)
-		if found && p.loads[target] < bestLoad && (!p.sharesDomain(target, others) || p.sharesDomain(source, others)) {
-			bestGroup, bestTarget, bestLoad = index, target, p.loads[target]
+		if found && p.getAdditionCost(target) < bestCost && (!p.sharesDomain(target, others) || p.sharesDomain(source, others)) {
+			bestGroup, bestTarget, bestCost = index, target, p.getAdditionCost(target)
 		}
 	}
 	if bestGroup >= 0 {
@@ -213,7 +247,7 @@ func (p *planner) startMove(groupIndex int, source, target uint32) {
 }
 
 // selectTarget returns the best server with room to add to a group beside others: one in a new failure domain,
-// then the least loaded. Ties are broken pseudo-randomly, so that a server shares its groups with
+// then the least loaded for its capacity. Ties are broken pseudo-randomly, so that a server shares its groups with
 // many peers and all of them take part in its repair.
 func (p *planner) selectTarget(groupIndex int, others []uint32) (target uint32, found bool) {
 	var bestRank [3]uint64
@@ -221,7 +255,7 @@ func (p *planner) selectTarget(groupIndex int, others []uint32) (target uint32, 
 		if slices.Contains(p.Groups[groupIndex].Servers, server) || !p.space.hasRoom(server) {
 			continue
 		}
-		rank := [3]uint64{0, uint64(p.loads[server]), rand.NewPCG(uint64(groupIndex), uint64(server)).Uint64()}
+		rank := [3]uint64{0, math.Float64bits(p.getAdditionCost(server)), rand.NewPCG(uint64(groupIndex), uint64(server)).Uint64()}
 		if p.sharesDomain(server, others) {
 			rank[0] = 1
 		}
@@ -237,7 +271,7 @@ func (p *planner) sharesDomain(server uint32, others []uint32) bool {
 }
 
 func (p *planner) compareLoads(a, b uint32) int {
-	return cmp.Compare(p.loads[a], p.loads[b])
+	return cmp.Compare(p.getRemovalGain(a), p.getRemovalGain(b))
 }
 
 // sortByLoad returns a copy of servers with the most loaded first.

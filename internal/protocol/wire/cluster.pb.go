@@ -405,6 +405,8 @@ type StorageServer struct {
 	LeaseExpired bool `protobuf:"varint,7,opt,name=lease_expired,json=leaseExpired,proto3" json:"lease_expired,omitempty"`
 	// An operator removed the server. Its entry stays, because groups and feeds refer to servers by index.
 	Removed bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The server gets groups in proportion to it. It is 0 if unknown, and below feature level 3.
+	CapacityBytes uint64 `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// The server may have groups by a map that a recovery has lost. It gets no map until one lists them.
 	NeedsInventory bool `protobuf:"varint,70,opt,name=needs_inventory,json=needsInventory,proto3" json:"needs_inventory,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -495,6 +497,13 @@ func (x *StorageServer) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *StorageServer) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
 }
 
 func (x *StorageServer) GetNeedsInventory() bool {
@@ -1677,7 +1686,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fPlacementChange\x12'\n" +
 	"\x03map\x18\x01 \x01(\v2\x15.blindfs.PlacementMapR\x03map\x12%\n" +
 	"\x0eserver_indices\x18\x02 \x03(\rR\rserverIndices\x12#\n" +
-	"\rgroup_indices\x18\x03 \x03(\rR\fgroupIndices\"\x96\x02\n" +
+	"\rgroup_indices\x18\x03 \x03(\rR\fgroupIndices\"\xbd\x02\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1686,7 +1695,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x18\n" +
 	"\aevicted\x18\x06 \x01(\bR\aevicted\x12#\n" +
 	"\rlease_expired\x18\a \x01(\bR\fleaseExpired\x12\x18\n" +
-	"\aremoved\x18\b \x01(\bR\aremoved\x12'\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\x12%\n" +
+	"\x0ecapacity_bytes\x18\t \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0fneeds_inventory\x18F \x01(\bR\x0eneedsInventory\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +

@@ -44,6 +44,8 @@ type Member struct {
 	// Name equals the name in the server's certificate, and never changes.
 	Name    string
 	Address string
+	// PreviousAddress, in a Config, makes Address apply even if the topology has that one.
+	PreviousAddress string
 }
 
 // Config configures a Node. A zero size selects its default.

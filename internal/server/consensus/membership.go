@@ -88,7 +88,7 @@ func (n *Node) getMemberID(name string) uint64 {
 }
 
 func (n *Node) newPeer(member Member) *peer {
-	p := &peer{id: n.getMemberID(member.Name), name: member.Name, configuredAddress: member.Address}
+	p := &peer{id: n.getMemberID(member.Name), name: member.Name, configuredAddress: member.Address, previousAddress: member.PreviousAddress}
 	p.address.Store(&member.Address)
 	return p
 }
@@ -145,9 +145,9 @@ func (n *Node) newView(stored *wire.Topology, knownPeers map[string]*peer) *memb
 			continue
 		}
 		p := cmp.Or(view.peers[member.Name], n.newPeer(Member{Name: member.Name, Address: member.Address}))
-		if member.Address != "" && member.Address != p.getAddress() {
-			p.address.Store(&member.Address)
-			n.logger.Info("a metadata server has a new address", "member", member.Name, "address", member.Address)
+		if address := p.translateAddress(member.Address); address != "" && address != p.getAddress() {
+			p.address.Store(&address)
+			n.logger.Info("a metadata server has a new address", "member", member.Name, "address", address)
 		}
 		view.peers[member.Name], view.members = p, append(view.members, Member{Name: p.name, Address: p.getAddress()})
 	}
@@ -159,6 +159,23 @@ func (n *Node) newView(stored *wire.Topology, knownPeers map[string]*peer) *memb
 		}
 	}
 	return view
+}
+
+// translateAddress returns the address that applies while the topology has storedAddress.
+func (p *peer) translateAddress(storedAddress string) string {
+	if storedAddress != "" && storedAddress == p.previousAddress {
+		return p.configuredAddress
+	}
+	return storedAddress
+}
+
+// RecordMovedAddresses replaces each address in next that the configuration has as a Member.PreviousAddress.
+func (n *Node) RecordMovedAddresses(next *wire.Topology) {
+	for _, member := range next.Members {
+		if p := n.findMember(member.Name); p != nil {
+			member.Address = p.translateAddress(member.Address)
+		}
+	}
 }
 
 func listNames(members []Member) (names []string) {
@@ -265,6 +282,9 @@ func (n *Node) ReplaceMember(ctx context.Context, origin *rpc.Mutation, replacem
 func (n *Node) CheckAddress(member Member) error {
 	if size := len(member.Address); size == 0 || size > maxAddressBytes {
 		return errcode.New(errcode.InvalidArgument, "the address has %d bytes, expected 1 to %d", size, maxAddressBytes)
+	}
+	if p := n.findMember(member.Name); p != nil && p.translateAddress(member.Address) != member.Address {
+		return errcode.New(errcode.InvalidArgument, "address %s is the previous_address of %s in the configuration of %s; remove that first", member.Address, member.Name, n.self.name)
 	}
 	for _, other := range n.GetMembers() {
 		if other.Name != member.Name && other.Address == member.Address {

@@ -16,7 +16,9 @@ type peer struct {
 	id                uint64
 	name              string
 	configuredAddress string
-	address           atomic.Pointer[string]
+	// previousAddress is Member.PreviousAddress.
+	previousAddress string
+	address         atomic.Pointer[string]
 	// surveyingIncarnation is the incarnation that sent the last survey request.
 	surveyingIncarnation atomic.Uint64
 	// pendingChunkCount is the number of unanswered requests of all chunk streams.
@@ -95,7 +97,7 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 		return nil, errcode.New(errcode.InvalidArgument, "incarnation %d of %s is not valid", sender.GetIncarnation(), from.name)
 	}
 	if expected := from.getAddress(); sender.Address != expected {
-		return nil, errcode.New(errcode.PermissionDenied, "metadata server %s is configured with address %q, but %s expects it at %q",
+		return nil, errcode.New(errcode.PermissionDenied, "metadata server %s is configured with address %q, but %s expects it at %q; if the cluster has moved, make that its previous_address in every server.toml",
 			from.name, sender.Address, n.self.name, expected)
 	}
 	if expected := n.minFeatureLevel.Load(); sender.FeatureLevel < expected {

@@ -53,6 +53,8 @@ type Config struct {
 type Member struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
+	// PreviousAddress is where the server was before the cluster moved.
+	PreviousAddress string `toml:"previous_address,omitempty"`
 	// IsAdded marks a server that the cluster was not created with.
 	IsAdded bool `toml:"added,omitempty"`
 }
@@ -223,7 +225,7 @@ func (c *Config) getMetaConfig(network rpc.Network, logger *slog.Logger) meta.Co
 		if member.IsAdded {
 			list = &metaConfig.AddedMembers
 		}
-		*list = append(*list, consensus.Member{Name: member.Name, Address: member.Address})
+		*list = append(*list, consensus.Member{Name: member.Name, Address: member.Address, PreviousAddress: member.PreviousAddress})
 	}
 	return metaConfig
 }

@@ -163,6 +163,7 @@ func (s *service) maintainPlacement(ctx context.Context, current *leader) error 
 		changed = registerServers(next, heartbeats) || changed
 		changed = adoptInventories(next, heartbeats) || changed
 		changed = current.detectFailures(next, heartbeats, serviceTime, s.config.Options) || changed
+		changed = current.trackCapacities(next, heartbeats, serviceTime, s.config.EvictionDelay) || changed
 		changed = raiseFeatureLevel(next, heartbeats) || changed
 		if !placement.IsAssigned(next) {
 			return (len(next.Servers) >= s.config.StorageServerCount && placement.Assign(next)) || changed, nil

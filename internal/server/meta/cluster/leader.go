@@ -24,6 +24,8 @@ type leader struct {
 	heartbeats       map[string]heartbeat
 	// retirementTimes holds, by server index, when this leader first saw the server retired.
 	retirementTimes map[int]time.Time
+	// capacityChangeTimes holds, by server index, the service time since which the server reports another capacity.
+	capacityChangeTimes map[int]time.Duration
 	// plannedEpoch is the epoch of the last map for which no move could start or end.
 	plannedEpoch uint64
 	// inheritedServiceTime is the replicated service time at the start of the term.
@@ -52,6 +54,7 @@ func (s *service) getLeader() (*leader, error) {
 // runLeader expires sessions and maintains the placement map until the term ends.
 func (s *service) runLeader(ctx context.Context) {
 	current := &leader{sessions: map[uint64]*sessionLease{}, heartbeats: map[string]heartbeat{}, retirementTimes: map[int]time.Time{}}
+	current.capacityChangeTimes = map[int]time.Duration{}
 	current.term, _ = s.group.Leadership()
 	current.silenceRecording = semaphore.NewWeighted(1)
 	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.

@@ -49,6 +49,7 @@ func (s *service) maintainTopology(ctx context.Context) {
 			loadReports, loadTime = reports, time.Now()
 		}
 		err := s.node.UpdateTopology(ctx, rpc.NoMutation, func(next *wire.Topology) error {
+			s.node.RecordMovedAddresses(next)
 			if topology.Advance(next, reports); requestRates != nil {
 				topology.BalanceLeaders(next, reports, requestRates)
 			}
