@@ -250,6 +250,13 @@ func (c *Client) GetRoundTrip() time.Duration {
 // GetLeaderAddress returns the server that last answered for group, or a guess.
 func (c *Client) GetLeaderAddress(group uint32) string { return c.getLeader(group) }
 
+// NoteLeader takes a redirect that has not come from Call. It ignores an empty address.
+func (c *Client) NoteLeader(group uint32, address string) {
+	if address != "" {
+		c.setLeader(group, address)
+	}
+}
+
 // GetLeaderStatus returns the status of the connection to the server that last answered for group.
 func (c *Client) GetLeaderStatus(group uint32) rpc.ServerStatus {
 	return c.getStatus(c.getLeader(group))

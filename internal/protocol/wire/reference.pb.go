@@ -763,7 +763,9 @@ type WatchFeedsResponse_Result struct {
 	// Unset if the feed has no news, or is declined.
 	Page *ReadChangesResponse `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	// The server does not lead the shard, or cannot read it. The caller uses ReadChanges.
-	IsDeclined    bool `protobuf:"varint,2,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	IsDeclined bool `protobuf:"varint,2,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	// Where a declined feed should be watched, if that is known. A follower answers ReadChanges without a redirect.
+	LeaderAddress string `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *WatchFeedsResponse_Result) GetIsDeclined() bool {
 		return x.IsDeclined
 	}
 	return false
+}
+
+func (x *WatchFeedsResponse_Result) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
 }
 
 type ResolveFragmentsRequest_Fragment struct {
@@ -948,13 +957,14 @@ const file_reference_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a4\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xaf\x01\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"\xd7\x01\n" +
 	"\x12WatchFeedsResponse\x12<\n" +
-	"\aresults\x18\x01 \x03(\v2\".blindfs.WatchFeedsResponse.ResultR\aresults\x1a[\n" +
+	"\aresults\x18\x01 \x03(\v2\".blindfs.WatchFeedsResponse.ResultR\aresults\x1a\x82\x01\n" +
 	"\x06Result\x120\n" +
 	"\x04page\x18\x01 \x01(\v2\x1c.blindfs.ReadChangesResponseR\x04page\x12\x1f\n" +
 	"\vis_declined\x18\x02 \x01(\bR\n" +
-	"isDeclined\"]\n" +
+	"isDeclined\x12%\n" +
+	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\"]\n" +
 	"\x10ListGroupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -92,8 +93,12 @@ func (s *Server) readFeeds(ctx context.Context, request *wire.WatchFeedsRequest)
 	for _, feed := range request.Feeds {
 		result := &wire.WatchFeedsResponse_Result{IsDeclined: true}
 		response.Results = append(response.Results, result)
-		if feed.Shard < 1 || feed.Shard > s.router.GetShardCount() || s.getShard(feed.Shard).group.CheckLeader() != nil {
+		if feed.Shard < 1 || feed.Shard > s.router.GetShardCount() {
 			hasNews = true
+			continue
+		}
+		if refusal, isRefused := errors.AsType[*errcode.Error](s.getShard(feed.Shard).group.CheckLeader()); isRefused {
+			result.LeaderAddress, hasNews = refusal.Redirect, true
 			continue
 		}
 		if newest, err := readLocal(s.getShard(feed.Shard).group, content.GetFeedSequence); err == nil && newest <= feed.Cursor {

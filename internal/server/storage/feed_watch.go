@@ -88,6 +88,7 @@ func (s *Server) watchFeeds(ctx context.Context, leader string, followers []*fol
 // applyWatchResult reports whether f needs no poll.
 func (s *Server) applyWatchResult(ctx context.Context, f *follower, requested *assignment, cursor uint64, result *wire.WatchFeedsResponse_Result) bool {
 	if result.IsDeclined {
+		s.meta.NoteLeader(f.shard, result.LeaderAddress)
 		return false
 	}
 	f.isFailing.Store(false)
