@@ -17,7 +17,7 @@ func TestGroupsFollowLastingChangeOfCapacity(t *testing.T) {
 	options := simcluster.Options{
 		StorageCount: len(gibibytes),
 		ConfigureMeta: func(config *meta.Config) {
-			config.PlacementGroupCount, config.Cluster.EvictionDelay = 20, 10*time.Second
+			config.PlacementGroupCount, config.Cluster.EvictionDelay = 20, time.Second
 		},
 		ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = gibibytes[config.Name] << 30 },
 	}
@@ -36,12 +36,17 @@ func TestGroupsFollowLastingChangeOfCapacity(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(t, []int{5, 10, 15}, []int{countGroups("storage1"), countGroups("storage2"), countGroups("storage3")})
 
-		cluster.Storage[0].Stop()
-		gibibytes["storage1"] = 4
-		cluster.Storage[0].Start()
-		time.Sleep(8 * time.Second)
-		require.Equal(t, 5, countGroups("storage1"))
-		time.Sleep(20 * time.Second)
+		resizeFirstServer := func(size int64) {
+			cluster.Storage[0].Stop()
+			gibibytes["storage1"] = size
+			cluster.Storage[0].Start()
+			time.Sleep(20 * time.Second)
+		}
+		resizeFirstServer(4)
 		require.Equal(t, 16, countGroups("storage1"))
+		resizeFirstServer(1)
+		require.Equal(t, 16, countGroups("storage1"), "a drive may only be hanging")
+		time.Sleep(30 * time.Second)
+		require.Equal(t, 5, countGroups("storage1"))
 	})
 }

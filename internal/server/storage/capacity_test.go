@@ -83,17 +83,17 @@ func TestServerInCrashLoopIsEvicted(t *testing.T) {
 	})
 }
 
-func TestCapacityIsLimitedBySmallestServer(t *testing.T) {
+func TestCapacityIsLimitedByServerThatFillsFirst(t *testing.T) {
 	const smallCapacityBytes = 24 << 20
 	runCluster(t, 3, func(c *testCluster) { c.storageConfig.CapacityBytes = smallCapacityBytes }, func(c *testCluster) {
 		c.storageConfig.CapacityBytes = 1 << 30
-		for _, name := range []string{"s3", "s4", "s5"} {
+		for _, name := range []string{"s3", "s4"} {
 			c.startServer(name, vfs.NewCrashableMem())
 		}
-		c.waitForStatus(func(status *wire.ClusterStatus) bool {
-			return status.Healthy && findNode(status, "s0").GroupCount == testGroupCount/2
+		c.waitForStatus(func(status *wire.ClusterStatus) bool { // The small servers share the third copies: 3, 3 and 2 groups.
+			return status.Healthy && len(status.Nodes) == 6 && findNode(status, "s3").GroupCount+findNode(status, "s4").GroupCount == 2*testGroupCount
 		})
 		usage := mustCall(c, format.ClusterGroup, wire.GetCapacity, &wire.Empty{})
-		require.InEpsilon(c, 6*findNode(c.getStatus(), "s0").Usage.GetAvailableBytes(), usage.CapacityBytes-usage.DiskBytes, 0.05)
+		require.InEpsilon(c, 3*testGroupCount*findNode(c.getStatus(), "s0").Usage.GetAvailableBytes()/3, usage.CapacityBytes-usage.DiskBytes, 0.05)
 	})
 }

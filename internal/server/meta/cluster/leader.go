@@ -24,7 +24,7 @@ type leader struct {
 	heartbeats       map[string]heartbeat
 	// retirementTimes holds, by server index, when this leader first saw the server retired.
 	retirementTimes map[int]time.Time
-	// capacityChangeTimes holds, by server index, the service time since which the server reports another capacity.
+	// capacityChangeTimes holds, by server index, the service time since which the server reports a lower capacity.
 	capacityChangeTimes map[int]time.Duration
 	// plannedEpoch is the epoch of the last map for which no move could start or end.
 	plannedEpoch uint64
