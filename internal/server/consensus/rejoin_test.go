@@ -292,7 +292,7 @@ func TestReplaceMember(t *testing.T) {
 }
 
 func TestInvalidConfiguration(t *testing.T) {
-	fs, members := vfs.NewMem(), []Member{{"a", "a:1"}, {"b", "b:1"}, {"c", "c:1"}}
+	fs, members := vfs.NewMem(), []Member{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}
 	require.ErrorIs(t, Initialize(fs, "meta", members[:2], 0), errcode.InvalidArgument)
 	require.ErrorIs(t, Initialize(fs, "meta", []Member{members[0], members[1], members[0]}, 0), errcode.InvalidArgument)
 	require.NoError(t, Initialize(fs, "meta", members, 0))
