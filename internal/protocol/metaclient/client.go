@@ -77,7 +77,7 @@ type clusterCache struct {
 }
 
 func (cache *clusterCache) isSufficient(needsGroups bool) bool {
-	return cache != nil && !(needsGroups && cache.isSummary)
+	return cache != nil && (!needsGroups || !cache.isSummary)
 }
 
 // New returns a Client that uses seedAddresses until it has read the cluster's own list.
