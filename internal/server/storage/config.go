@@ -58,6 +58,7 @@ type Config struct {
 	// works, the cluster treats the server as down. The default is 5 s.
 	DiskTimeout time.Duration
 	// DeletionDelay is the time for which readers can still fetch a superseded block. The default is 5 s.
+	// It is shorter while such blocks exceed fragment.GetSupersededLimit.
 	DeletionDelay time.Duration
 	// FetchDelay is the time allowed for a client's own third copy to arrive before a committed
 	// fragment is fetched from a peer. The default is 1 s.

@@ -36,14 +36,14 @@ type deletionBatch struct {
 	changes    []fragment.Change
 	byteCount  int64 // of the blocks that are stored, and that no earlier change deletes
 	isResolved bool
-	dueTime    time.Time
+	pushTime   time.Time
 }
 
-// pop removes the oldest batch if it is due, or if the queue holds more than maxChanges.
-func (queue *deletionQueue) pop(maxChanges int) (batch deletionBatch, found bool) {
+// pop removes the oldest batch if it has waited for delay, or if the queue holds more than maxChanges.
+func (queue *deletionQueue) pop(delay time.Duration, maxChanges int) (batch deletionBatch, found bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if len(queue.batches) == 0 || (queue.changeCount <= maxChanges && time.Now().Before(queue.batches[0].dueTime)) {
+	if len(queue.batches) == 0 || (queue.changeCount <= maxChanges && time.Since(queue.batches[0].pushTime) < delay) {
 		return batch, false
 	}
 	batch, queue.batches[0] = queue.batches[0], deletionBatch{}
@@ -176,7 +176,7 @@ func (s *Server) countStoredBytes(inspections []fragment.Change) (byteCount int6
 func (s *Server) pushDeletions(batch deletionBatch) error {
 	queue := &s.deletions
 	queue.mutex.Lock()
-	if batch.dueTime = time.Now().Add(s.config.DeletionDelay); batch.isResolved {
+	if batch.pushTime = time.Now(); batch.isResolved {
 		for _, change := range batch.changes {
 			queue.resolved[change.Key] = queue.resolved[change.Key].Or(change.Blocks)
 		}
@@ -194,20 +194,26 @@ func (s *Server) pushDeletions(batch deletionBatch) error {
 }
 
 func (s *Server) applyDueDeletions(ctx context.Context) error {
+	maxBytes := fragment.GetSupersededLimit(s.store.GetStats().LiveBytes)
 	for {
-		if found, err := s.applyDueBatch(ctx); !found || err != nil {
+		if found, err := s.applyDueBatch(ctx, maxBytes); !found || err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Server) applyDueBatch(ctx context.Context) (found bool, err error) {
+// applyDueBatch shortens the delay while more than maxBytes wait.
+func (s *Server) applyDueBatch(ctx context.Context, maxBytes int64) (found bool, err error) {
 	queue := &s.deletions
 	if err := queue.applyLock.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
 	defer queue.applyLock.Release(1)
-	batch, found := queue.pop(s.config.MaxDelayedDeletions)
+	delay := s.config.DeletionDelay
+	if queue.byteCount.Load() > maxBytes {
+		delay = min(delay, fragment.MinDeletionDelay)
+	}
+	batch, found := queue.pop(delay, s.config.MaxDelayedDeletions)
 	if !found {
 		return false, nil
 	}

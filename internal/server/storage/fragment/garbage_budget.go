@@ -2,7 +2,6 @@ package fragment
 
 import (
 	"maps"
-	"math/rand/v2"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -24,6 +23,13 @@ const (
 	ratePeriod = 2 * time.Second
 	// supersededLifetime is how long a server takes to delete a superseded block, which is live until then.
 	supersededLifetime = 5500 * time.Millisecond
+	// MinDeletionDelay replaces the server's delay beyond GetSupersededLimit. The feeds and their polling add deletionLag.
+	MinDeletionDelay = 500 * time.Millisecond
+	deletionLag      = 750 * time.Millisecond
+	// targetDiskRatio holds while the puts of one reclaimInterval are below maxBoundedPutRatio of the plaintext: a third, with
+	// room for headers and noise. Each further byte allows overloadFactor bytes of garbage, so the copying falls as the load rises.
+	maxBoundedPutRatio = 0.38
+	overloadFactor     = 4
 	// compactionRetryDelay is long because each attempt on a damaged segment can scan the whole index.
 	compactionRetryDelay = 10 * time.Minute
 )
@@ -34,8 +40,6 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
-	// isLoadHeavy is set while the puts put the target out of reach.
-	isLoadHeavy bool
 	// retryTimes has the next compaction time of the segments that damaged blocks kept from being emptied.
 	retryTimes map[uint64]time.Time
 }
@@ -66,21 +70,18 @@ func (r *reclaimer) estimatePutBytes(period time.Duration) int64 {
 // planRound sets the interval until the next round, and returns the garbage that this one may leave.
 // usedBytes is the log space of the liveBytes of sealed blocks, and otherBytes is the size of the files outside the log.
 func (r *reclaimer) planRound(liveBytes, usedBytes, otherBytes int64) (toleratedBytes int64) {
+	supersededBytes := min(r.estimatePutBytes(supersededLifetime), max(GetSupersededLimit(liveBytes), r.estimatePutBytes(MinDeletionDelay))+r.estimatePutBytes(deletionLag))
+	plaintextBytes := max(liveBytes-supersededBytes, 0) / format.SealedBlockSize * format.BlockSize
+	// The extra garbage is at most the puts of one reclaimInterval. Recent blocks are the likeliest to be superseded, so it saves much copying.
+	extraBytes := min(max(r.recentBytes-int64(maxBoundedPutRatio*float64(plaintextBytes)), 0)*overloadFactor, r.recentBytes)
 	r.interval = reclaimInterval
-	wasLoadHeavy := r.isLoadHeavy
-	if r.isLoadHeavy = r.recentBytes > usedBytes/8*3; r.isLoadHeavy {
-		// A load reaches all servers at once. A put waits for only two, so their rounds should not coincide.
-		if !wasLoadHeavy {
-			r.interval = minReclaimInterval + rand.N(reclaimInterval-minReclaimInterval)
-		}
-		// At this rate the superseded blocks that await deletion put the target out of reach. Recent blocks
-		// are the likeliest to be superseded, so waiting a round avoids copying them.
-		return usedBytes/4 + r.recentBytes
-	}
-	if roundBytes := usedBytes / roundDivisor; r.recentBytes > roundBytes {
+	if roundBytes := usedBytes/roundDivisor + extraBytes/4; r.recentBytes > roundBytes {
 		r.interval = max(time.Duration(float64(reclaimInterval)*float64(roundBytes)/float64(r.recentBytes)), minReclaimInterval)
 	}
-	plaintextBytes := (liveBytes - r.estimatePutBytes(supersededLifetime)) / format.SealedBlockSize * format.BlockSize
-	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval)
-	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor)
+	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval) - extraBytes/4
+	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor) + extraBytes
 }
+
+// GetSupersededLimit returns how many of a store's liveBytes may wait longer than MinDeletionDelay for their deletion. They
+// take their space from the tolerated garbage, and compaction copies them.
+func GetSupersededLimit(liveBytes int64) int64 { return max(liveBytes/64, 16<<20) }
