@@ -40,6 +40,9 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
+	// activeSegment has been the active segment since the round at activeTime.
+	activeSegment uint64
+	activeTime    time.Time
 	// retryTimes has the next compaction time of the segments that damaged blocks kept from being emptied.
 	retryTimes map[uint64]time.Time
 }
@@ -53,6 +56,14 @@ func (r *reclaimer) postponeCompaction(segment uint64) {
 }
 
 func (r *reclaimer) isPostponed(segment uint64) bool { return time.Now().Before(r.retryTimes[segment]) }
+
+// measureActiveAge returns the time since the first round in which segment was the active one.
+func (r *reclaimer) measureActiveAge(segment uint64) time.Duration {
+	if segment != r.activeSegment {
+		r.activeSegment, r.activeTime = segment, time.Now()
+	}
+	return time.Since(r.activeTime)
+}
 
 func (r *reclaimer) updatePutRate(putBytes int64) {
 	elapsed := time.Since(r.roundTime)

@@ -20,8 +20,8 @@ const (
 	// the file can hold truncated blocks. A truncation precedes the removal by at most two reclaimIntervals, and that
 	// round starts within one more, which makes 55 s.
 	maxSpareAge = 25 * time.Second
-	// maxRetainedSpares is the number of spares that are kept for more than one round.
-	maxRetainedSpares = 2
+	// minRetainedSpares is the number of spares that a store under load keeps even beyond reclaimPolicy.peakBytes.
+	minRetainedSpares = 2
 	// minGainDivisor sets the least garbage, as a fraction of a segment, that justifies copying it.
 	minGainDivisor = 32
 	// The active segment is sealed early once it holds 1/activeGarbageDivisor of the tolerated garbage.
@@ -67,9 +67,10 @@ type reclaimPolicy struct {
 	roundBytes       int64
 	usesReserveFiles bool // for the copies
 	keepsSpares      bool
-	// maxSpareCount and spareAgeLimit select the spares that outlast the round's copying.
-	maxSpareCount int
-	spareAgeLimit time.Duration
+	// peakBytes is the planned size of the log at the end of the round's copying. Spares may fill it.
+	peakBytes int64
+	// defersRotation is set if the puts may yet fill the active segment before an erasure in it is due.
+	defersRotation bool
 }
 
 // Compact frees all the space that can be freed now, and completes the pending erasures.
@@ -120,9 +121,7 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	if compactionErr != nil && !disk.LacksSpace(compactionErr) {
 		return false, compactionErr
 	}
-	// Spares that neither the puts of a whole interval nor its copies have used are surplus, and they hold
-	// deleted blocks. A segment that takes several intervals to fill may still need one as its successor.
-	if err := s.log.TrimSpares(policy.maxSpareCount, policy.spareAgeLimit); err != nil {
+	if err := s.log.TrimSpares(s.getMaxSpareCount(policy), maxSpareAge); err != nil {
 		return false, err
 	}
 	if err := s.removeGarbage(ctx); err != nil {
@@ -144,7 +143,7 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	space, usedBytes := s.space, s.counters.usedBytes
 	s.mutex.Unlock()
 	s.reclaimer.updatePutRate(space.putBytes)
-	otherBytes := space.indexBytes + space.ballastBytes + usage.ReserveFileBytes + maxRetainedSpares*int64(s.options.SegmentSize)
+	otherBytes := space.indexBytes + space.ballastBytes + usage.ReserveFileBytes + minRetainedSpares*int64(s.options.SegmentSize)
 	toleratedBytes := s.reclaimer.planRound(liveBytes, usedBytes, otherBytes)
 
 	policy := reclaimPolicy{isExhaustive: isExhaustive, roundBytes: max(usedBytes/copyDivisor, int64(s.options.SegmentSize))}
@@ -155,14 +154,18 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	// Garbage takes at most half of the headroom, and none that the largest put needs.
 	policy.toleratedBytes = max(min(toleratedBytes, (space.getHeadroom(usedBytes)-maxRecordSize)/2), 0)
 	policy.keepsSpares = space.canAllocate(0, false) && s.reclaimer.recentBytes >= int64(s.options.SegmentSize/idleDivisor)
-	switch {
-	case !policy.keepsSpares:
-	case s.reclaimer.estimatePutBytes(s.reclaimer.interval) < maxRetainedSpares*int64(s.options.SegmentSize):
-		policy.maxSpareCount, policy.spareAgeLimit = maxRetainedSpares, maxSpareAge
-	default: // A round that has reached roundBytes is followed by another at once.
-		policy.maxSpareCount, policy.spareAgeLimit = math.MaxInt, s.reclaimer.interval
-	}
+	policy.peakBytes = usedBytes + policy.toleratedBytes + usedBytes/copyDivisor + s.reclaimer.estimatePutBytes(s.reclaimer.interval)
+	segments := s.log.ListSegments()
+	policy.defersRotation = s.reclaimer.measureActiveAge(segments[len(segments)-1].Number)+s.reclaimer.interval < reclaimInterval
 	return policy
+}
+
+// getMaxSpareCount returns how many spares outlast a round's copying. A put to a new file costs several times one to a spare.
+func (s *Store) getMaxSpareCount(policy reclaimPolicy) int {
+	if !policy.keepsSpares {
+		return 0
+	}
+	return minRetainedSpares + int(max(policy.peakBytes-s.log.GetUsage().FileBytes, 0)/int64(s.options.SegmentSize))
 }
 
 // compactSegments empties the segments that policy selects, until it has copied as much as policy allows
@@ -271,11 +274,11 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 // after it is sealed.
 func (s *Store) needsRotation(policy reclaimPolicy) bool {
 	_, active := s.listCandidates()
-	if active.Recycled && time.Since(active.RemovalTime) >= policy.spareAgeLimit || active.isExpired {
+	if active.Recycled && (!policy.keepsSpares || time.Since(active.RemovalTime) >= maxSpareAge) || active.isExpired {
 		return true
 	}
 	s.mutex.Lock()
-	hasErasures := s.lastErasureSegment >= active.Number
+	hasErasures := s.lastErasureSegment >= active.Number && !policy.defersRotation
 	s.mutex.Unlock()
 	return hasErasures || policy.isWorthCopying(active.getGarbageBytes(), active.Size) && active.getGarbageBytes() > policy.toleratedBytes/activeGarbageDivisor &&
 		s.GetStats().GarbageBytes > policy.toleratedBytes

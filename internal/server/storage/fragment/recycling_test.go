@@ -100,3 +100,31 @@ func TestHeavyLoadRecyclesSegments(t *testing.T) {
 		require.Greater(t, recycledFraction, 0.85)
 	})
 }
+
+// Rounds run twice a second, and each finds an erasure in the active segment. The puts and copies fill a segment in 1.5 s.
+func TestShortRoundsLeaveActiveSegmentOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentSize, blockCount, putsPerSecond, warmupSeconds, totalSeconds = 128 << 10, 400, 10, 15, 40
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = segmentSize })
+		for id := range blockCount {
+			mustPut(t, s, newRange(id, 0, 1))
+		}
+		var firstSegment uint64
+		for index := range totalSeconds * putsPerSecond {
+			mustPut(t, s, newRange(blockCount+index, 0, 1))
+			if index%2 == 1 {
+				mustApply(t, s, Erase, newRange(blockCount+index, 0, 1))
+			}
+			if segments := s.log.ListSegments(); index == warmupSeconds*putsPerSecond {
+				firstSegment = segments[len(segments)-1].Number
+			}
+			time.Sleep(time.Second / putsPerSecond)
+		}
+		segments := s.log.ListSegments()
+		require.Less(t, int(segments[len(segments)-1].Number-firstSegment), totalSeconds-warmupSeconds, "segments were sealed before they were full")
+		time.Sleep(50 * time.Second)
+		for index := 1; index < totalSeconds*putsPerSecond; index += 2 {
+			require.False(t, isOnDisk(t, s, newRange(blockCount+index, 0, 1)), "fragment %d", index)
+		}
+	})
+}
