@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
@@ -59,6 +60,17 @@ root under Yama, it does not start, and prints the command that does. The unit b
 	return command
 }
 
+// configureFileSystem adapts config to a client that serves other programs, and returns the context of its start.
+func configureFileSystem(ctx context.Context, config *client.Config, logger *slog.Logger) (context.Context, context.CancelFunc) {
+	config.Logger, config.IsYieldDisabled = logger, true
+	if config.Timeout != 0 {
+		return ctx, func() {}
+	}
+	// Programs do not expect a file system to time out, but one that cannot start must fail.
+	config.Timeout = -1
+	return context.WithTimeout(ctx, defaultTimeout)
+}
+
 func runMount(ctx context.Context, app *application, mountpoint string, options mount.Options, hasAllVolumes bool) error {
 	file, config, err := app.loadClientConfig()
 	if err != nil {
@@ -67,15 +79,8 @@ func runMount(ctx context.Context, app *application, mountpoint string, options 
 	if err := mount.CheckTraceRight(options); err != nil {
 		return err
 	}
-	config.Logger, config.IsYieldDisabled = options.Logger, true
-	startupContext := ctx
-	if config.Timeout == 0 {
-		// Programs do not expect a file system to time out, but a mount that cannot start must fail.
-		config.Timeout = -1
-		var cancel context.CancelFunc
-		startupContext, cancel = context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
-	}
+	startupContext, cancel := configureFileSystem(ctx, &config, options.Logger)
+	defer cancel()
 	session, err := vfs.Dial(startupContext, config, "")
 	if err != nil {
 		return err

@@ -66,5 +66,5 @@ prints the URL, the user name and a password that is generated at each start.`,
 	command.Flags().BoolVar(&hasAllVolumes, "all-volumes", false, allVolumesUsage)
 	command.MarkFlagsMutuallyExclusive("volume", "all-volumes")
 	command.Flags().BoolVar(&asJSON, "json", false, "print the URL and the credential as JSON")
-	return newParentCommand("serve", "Serve a volume to local programs", command)
+	return newParentCommand("serve", "Serve a volume to local programs", command, newSMBCommand(app))
 }

@@ -17,7 +17,13 @@ const (
 	Unlocked Mode = iota
 	Shared
 	Exclusive
+	// Mirrored excludes only Mirrored locks on the mirror image of its bytes (see Mirror). So the holders of one byte
+	// exclude those of its image, and not each other. A table with this mode has no other, and is one of DeriveID.
+	Mirrored
 )
+
+// Mirror returns the byte whose Mirrored locks exclude those on offset.
+func Mirror(offset int64) int64 { return MaxOffset - offset }
 
 // MaxOffset is the last byte of a lock that extends to the end of any file.
 const MaxOffset = math.MaxInt64
@@ -43,7 +49,7 @@ type Lock struct {
 }
 
 func (l Lock) validate() error {
-	if l.Mode > Exclusive || l.First < 0 || l.Last < l.First {
+	if l.Mode > Mirrored || l.First < 0 || l.Last < l.First {
 		return errcode.New(errcode.InvalidArgument, "lock has mode %d and bytes %d to %d", l.Mode, l.First, l.Last)
 	}
 	return nil
@@ -75,6 +81,9 @@ func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.
 func (l Lock) excludes(other Lock) bool {
 	if l.isFreeze || other.isFreeze {
 		return false
+	}
+	if l.Mode == Mirrored || other.Mode == Mirrored {
+		return l.Mode == other.Mode && l.overlaps(Lock{First: Mirror(other.Last), Last: Mirror(other.First)})
 	}
 	return l.IsFlock == other.IsFlock && l.overlaps(other) && min(l.Mode, other.Mode) != Unlocked && max(l.Mode, other.Mode) == Exclusive
 }

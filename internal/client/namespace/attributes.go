@@ -44,6 +44,10 @@ type Info struct {
 	AccessTime time.Time
 	ModifyTime time.Time
 	ChangeTime time.Time
+	// BirthTime is the creation time unless it was set.
+	BirthTime time.Time
+	// DOSAttributes are for package winfs.
+	DOSAttributes uint32
 	// Target is the target of a symbolic link.
 	Target string
 	// Device is the number of a device file.
@@ -71,8 +75,10 @@ type AttributeChange struct {
 	UID, GID   *uint32
 	AccessTime *time.Time
 	// ModifyTime holds until the contents change.
-	ModifyTime  *time.Time
-	clearsSetID bool
+	ModifyTime    *time.Time
+	BirthTime     *time.Time
+	DOSAttributes *uint32
+	clearsSetID   bool
 }
 
 func getInodeType(mode fs.FileMode) wire.Inode_Type {
@@ -200,6 +206,8 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 		AccessTime:          time.Unix(0, inode.CreateTimeNs),
 		ModifyTime:          contents.CommitTime,
 		ChangeTime:          time.Unix(0, inode.ChangeTimeNs),
+		BirthTime:           time.Unix(0, inode.CreateTimeNs),
+		DOSAttributes:       attributes.DosAttributes,
 		Target:              string(attributes.Target),
 		Device:              attributes.Device,
 	}
@@ -212,6 +220,9 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 	}
 	if contents.CommitTime.After(info.ChangeTime) {
 		info.ChangeTime = contents.CommitTime
+	}
+	if attributes.BirthTime != nil {
+		info.BirthTime = decodeTime(attributes.BirthTime)
 	}
 	if attributes.AccessTime != nil {
 		info.AccessTime = decodeTime(attributes.AccessTime)
@@ -279,6 +290,12 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	}
 	if change.GID != nil {
 		attributes.Gid = *change.GID
+	}
+	if change.BirthTime != nil {
+		attributes.BirthTime = encodeTime(*change.BirthTime)
+	}
+	if change.DOSAttributes != nil {
+		attributes.DosAttributes = *change.DOSAttributes
 	}
 	if change.AccessTime != nil {
 		attributes.AccessTime = encodeTime(*change.AccessTime)

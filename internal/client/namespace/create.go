@@ -33,6 +33,8 @@ type NewInode struct {
 	Upload *Upload
 	// ModifyTime, unless zero, is that of a regular file until its contents change.
 	ModifyTime time.Time
+	// DOSAttributes are for package winfs.
+	DOSAttributes uint32
 	// IsHeld saves the round trip of an OpenHeld that follows Create.
 	IsHeld bool
 }
@@ -176,7 +178,7 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	attributes := &wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target)}
+	attributes := &wire.InodeAttributes{Mode: uint32(mode), Uid: c.inode.UID, Gid: c.inode.GID, Device: c.inode.Device, Target: []byte(c.inode.Target), DosAttributes: c.inode.DOSAttributes}
 	if mode.IsRegular() && !c.inode.ModifyTime.IsZero() {
 		attributes.ModifyTime, attributes.ModifyGeneration = encodeTime(c.inode.ModifyTime), contents.Generation
 	}

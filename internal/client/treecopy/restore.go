@@ -301,6 +301,7 @@ func restoreAttributes(ctx context.Context, tree *client.Volume, source *Node, t
 		return err
 	}
 	change := namespace.AttributeChange{Mode: &source.Mode, UID: &source.UID, GID: &source.GID, AccessTime: &source.AccessTime, ModifyTime: &source.ModifyTime}
+	change.BirthTime, change.DOSAttributes = &source.BirthTime, &source.DOSAttributes
 	_, err = tree.SetAttributes(ctx, target.ID, change)
 	return err
 }

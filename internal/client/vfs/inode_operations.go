@@ -17,6 +17,7 @@ import (
 // entryOperations are documented in namespace.Tree.
 type entryOperations interface {
 	Lookup(ctx context.Context, parent format.FileID, name string) (namespace.Info, error)
+	ResolveFrom(ctx context.Context, directory format.FileID, names []string) ([]namespace.Info, error)
 	ReadDirectory(ctx context.Context, id format.FileID, cursor []byte) (entries []namespace.Entry, next []byte, err error)
 	ReadDirectoryWithPositions(ctx context.Context, id format.FileID, cursor []byte) (positioned []namespace.PositionedEntry, next []byte, err error)
 	Link(ctx context.Context, id, parent format.FileID, name string, replace bool) (namespace.Info, error)
@@ -35,6 +36,7 @@ type attributeOperations interface {
 	ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *namespace.SetIDGuard
 	GetExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, error)
 	SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags namespace.ExtendedAttributeFlags) error
+	UpdateExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error
 	RemoveExtendedAttribute(ctx context.Context, id format.FileID, name string) error
 }
 

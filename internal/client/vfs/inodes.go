@@ -3,6 +3,7 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client"
@@ -43,6 +44,12 @@ func (v *Volume) Inodes() *Inodes { return NewInodes(v.tree) }
 
 // Require returns a view of n with its checks, except those that added sets.
 func (n *Inodes) Require(added Checks) *Inodes { return NewInodes(n.tree.Require(added)) }
+
+// ChangeWithin calls change with a view whose changes of names apply only while the entries of ancestry are unchanged,
+// and otherwise fail with Conflict.
+func (n *Inodes) ChangeWithin(ctx context.Context, ancestry namespace.Ancestry, change func(conditional *Inodes) error) error {
+	return n.tree.ChangeWithin(ctx, ancestry, func(tree *client.Volume) error { return change(NewInodes(tree)) })
+}
 
 // ClearSetID removes the set-ID bits of a file, as a chown must. It changes no file that has none.
 func (n *Inodes) ClearSetID(ctx context.Context, id format.FileID) error {
@@ -99,4 +106,9 @@ func (n *Inodes) OpenInode(ctx context.Context, info namespace.Info, path string
 		description.openedTree = clearSetIDOnWrite(ctx, description.openedTree, info)
 	}
 	return &File{ctx, description.openedTree, description}, nil
+}
+
+// NewOwnedInode describes an inode that the process owns.
+func NewOwnedInode(fileType, permissions fs.FileMode) namespace.NewInode {
+	return newInode(fileType, permissions)
 }

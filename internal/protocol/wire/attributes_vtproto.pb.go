@@ -91,6 +91,21 @@ func (m *InodeAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DosAttributes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DosAttributes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.BirthTime != nil {
+		size, err := m.BirthTime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ChangedFields != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedFields))
 		i--
@@ -302,6 +317,13 @@ func (m *InodeAttributes) SizeVT() (n int) {
 	}
 	if m.ChangedFields != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedFields))
+	}
+	if m.BirthTime != nil {
+		l = m.BirthTime.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DosAttributes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DosAttributes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -691,6 +713,61 @@ func (m *InodeAttributes) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangedFields |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BirthTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.BirthTime == nil {
+				m.BirthTime = &InodeAttributes_Time{}
+			}
+			if err := m.BirthTime.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DosAttributes", wireType)
+			}
+			m.DosAttributes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DosAttributes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

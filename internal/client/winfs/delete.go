@@ -1,0 +1,99 @@
+package winfs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// SetDeletePending makes the last close of this client's handles remove the name, or cancels that. Until then, new
+// opens fail with DeletePending, for a file on every client. Other clients' handles stay usable afterwards.
+func (h *Handle) SetDeletePending(ctx context.Context, isPending bool) error {
+	return h.use(ctx, exclusiveGate, Delete, func(n *node) error {
+		previous := n.deletion
+		if n.deletion = nil; isPending {
+			if err := h.checkDeletable(ctx, n); err != nil {
+				n.deletion = previous
+				return err
+			}
+			n.deletion = h
+		}
+		err := n.publishClaims(ctx)
+		if err != nil {
+			n.deletion = previous
+		}
+		return err
+	})
+}
+
+// checkDeletable finds what would fail the removal, since clients ignore the status of a close.
+func (h *Handle) checkDeletable(ctx context.Context, n *node) error {
+	entry := h.getLink()
+	if h.streamName != "" {
+		return nil
+	} else if entry.isRoot() {
+		return ntstatus.CannotDelete
+	}
+	info, err := n.inodes.Lookup(ctx, entry.getParent(), entry.getName())
+	switch {
+	case errors.Is(err, errcode.NotFound), err == nil && info.ID != n.id:
+		return ntstatus.FileRenamed
+	case err != nil:
+		return err
+	case getAttributes(info)&ReadOnly != 0:
+		return ntstatus.CannotDelete
+	case h.isDirectory:
+		return n.volume.checkEmpty(ctx, n.id)
+	}
+	return nil
+}
+
+func (v *volume) checkEmpty(ctx context.Context, directory format.FileID) error {
+	for cursor := []byte(nil); ; {
+		entries, next, err := v.inodes.ReadDirectory(ctx, directory, cursor)
+		if len(entries) > 0 {
+			return ntstatus.DirectoryNotEmpty
+		}
+		if cursor = next; next == nil || err != nil {
+			return err
+		}
+	}
+}
+
+// removeName removes the stream or entry of h, while the node still has its cluster locks.
+func (h *Handle) removeName(ctx context.Context, n *node) error {
+	entry := h.getLink()
+	if h.streamName != "" {
+		defer h.reportModification(ChangeStreamName)
+		return n.inodes.RemoveExtendedAttribute(ctx, n.id, streamPrefix+h.streamName)
+	}
+	err := n.volume.removeEntry(ctx, entry.getParent(), entry.getName(), func() error {
+		return n.inodes.ChangeWithin(ctx, namespace.Ancestry{entry.newCondition(n.id)}, func(conditional *vfs.Inodes) error {
+			if h.isDirectory {
+				return conditional.RemoveDirectory(ctx, entry.getParent(), entry.getName())
+			}
+			return conditional.Unlink(ctx, entry.getParent(), entry.getName())
+		})
+	})
+	if err == nil {
+		n.volume.reportChange(entry, Removed, getNameFilter(h.isDirectory))
+	}
+	if errors.Is(err, errcode.Conflict) { // Another client may have deleted the file first.
+		if linkCount, statErr := n.inodes.GetLinkCount(ctx, n.id); linkCount == 0 {
+			return ignoreDeleted(statErr)
+		}
+	}
+	return err
+}
+
+func ignoreDeleted(err error) error {
+	if errors.Is(err, errcode.FileDeleted) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package winfs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+)
+
+// Rename atomically moves the handle's entry to path, which is relative to the share. With mayReplace, it replaces a
+// file that no client has open.
+func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error {
+	if h.access&Delete == 0 {
+		return ntstatus.AccessDenied
+	}
+	return h.changeName(ctx, path, func(n *node, source link, target location, requested link) error {
+		switch {
+		case h.isDirectory && n.volume.hasHandleBelow(n):
+			return ntstatus.AccessDenied
+		case h.isDirectory && slices.Contains(requested.directories, n.id):
+			return ntstatus.InvalidParameter
+		case source.isSameEntry(requested):
+			return nil
+		case source.isSameEntry(target.link): // Only the spelling changes.
+			target.exists = false
+		}
+		return h.claimTarget(ctx, target, mayReplace, func(inodes *vfs.Inodes, conditions namespace.Ancestry) error {
+			destination, flags := requested, namespace.RenameNoReplace
+			if target.exists {
+				destination, flags = target.link, 0
+			}
+			err := inodes.ChangeWithin(ctx, append(conditions, source.newCondition(n.id)), func(conditional *vfs.Inodes) error {
+				return conditional.Rename(ctx, source.getParent(), source.getName(), destination.getParent(), destination.getName(), flags)
+			})
+			if err == nil {
+				n.volume.recordRename(n, source, destination, h.isDirectory)
+			}
+			return err
+		})
+	})
+}
+
+// Link gives the handle's file the further name path. mayReplace is as for Rename.
+func (h *Handle) Link(ctx context.Context, path string, mayReplace bool) error {
+	if h.isDirectory {
+		return ntstatus.FileIsADirectory
+	}
+	return h.changeName(ctx, path, func(n *node, _ link, target location, _ link) error {
+		return h.claimTarget(ctx, target, mayReplace, func(inodes *vfs.Inodes, conditions namespace.Ancestry) error {
+			err := inodes.ChangeWithin(ctx, conditions, func(conditional *vfs.Inodes) error {
+				_, err := conditional.Link(ctx, n.id, target.getParent(), target.getName(), target.exists)
+				return err
+			})
+			if err == nil {
+				n.volume.reportChange(target.link, Added, ChangeFileName)
+			}
+			return err
+		})
+	})
+}
+
+// changeName resolves path for a rename or link. requested differs from target in that it has the spelling of path.
+func (h *Handle) changeName(ctx context.Context, path string, change func(n *node, source link, target location, requested link) error) error {
+	v := h.node.volume
+	parsed, err := parsePath(strings.TrimPrefix(path, Separator))
+	switch {
+	case h.streamName != "" || parsed.streamName != "":
+		return ntstatus.NotSupported
+	case err != nil:
+		return err
+	}
+	targetVolume, names, release, err := h.share.findVolume(ctx, parsed.names)
+	if errors.Is(err, errcode.NotFound) {
+		return getMissingVolumeStatus(parsed, OpenRequest{Disposition: Create})
+	} else if err != nil {
+		return err
+	}
+	defer release()
+	switch {
+	case len(names) == 0, h.getLink().isRoot():
+		return ntstatus.AccessDenied
+	case targetVolume != v:
+		return ntstatus.NotSameDevice
+	}
+	target, err := v.resolve(ctx, names)
+	if err != nil {
+		return err
+	}
+	requested := target.replaceName(names[len(names)-1])
+	// Windows opens the directory of the new name for adding an entry.
+	err = v.useDirectoryNode(ctx, target.getParent(), func(parent *node) error {
+		if parent.getClaims().conflictsWith(newClaims(WriteData, ShareRead|ShareWrite)) {
+			return ntstatus.SharingViolation
+		}
+		return nil
+	})
+	if err := cmp.Or(err, v.checkNewEntry(ctx, requested)); err != nil {
+		return err
+	}
+	return h.use(ctx, exclusiveGate, 0, func(n *node) error {
+		if n.deletion != nil {
+			return ntstatus.DeletePending
+		}
+		return change(n, h.getLink(), target, requested)
+	})
+}
+
+// claimTarget calls change while no client can open the file that target has, if any. change must apply on conditions.
+func (h *Handle) claimTarget(ctx context.Context, target location, mayReplace bool, change func(inodes *vfs.Inodes, conditions namespace.Ancestry) error) error {
+	switch {
+	case !target.exists:
+		return change(h.node.inodes, nil)
+	case !mayReplace:
+		return ntstatus.ObjectNameCollision
+	case getAttributes(target.info)&(Directory|ReadOnly) != 0, h.isDirectory:
+		return ntstatus.AccessDenied
+	}
+	replaced := h.node.volume.acquireNode(target.info, "")
+	defer replaced.release()
+	// Whoever holds that gate has the file open, and may be waiting for this handle's.
+	if !replaced.gate.TryAcquire(int64(exclusiveGate)) {
+		return ntstatus.AccessDenied
+	}
+	defer replaced.gate.Release(int64(exclusiveGate))
+	if len(replaced.handles) > 0 {
+		return ntstatus.AccessDenied
+	}
+	err := replaced.acquireClaims(ctx, claims{used: ShareDelete, denied: ShareAll})
+	if errors.Is(err, ntstatus.SharingViolation) || errors.Is(err, ntstatus.DeletePending) {
+		return ntstatus.AccessDenied
+	}
+	if err == nil {
+		err = change(h.node.volume.requireLocksOf(h.node, replaced), namespace.Ancestry{target.newCondition(replaced.id)})
+	}
+	_ = replaced.publishClaims(ctx) // The client completes a release that has timed out.
+	return err
+}
+
+// hasHandleBelow reports whether this client has a file open in the tree of directory.
+func (v *volume) hasHandleBelow(directory *node) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for handle := range v.handles {
+		if slices.Contains(handle.link.directories, directory.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordRename moves the handles that were opened through source.
+func (v *volume) recordRename(n *node, source, destination link, isDirectory bool) {
+	v.mutex.Lock()
+	for handle := range v.handles {
+		if handle.node.id == n.id && handle.link.isSameEntry(source) {
+			handle.link = destination
+		}
+	}
+	v.mutex.Unlock()
+	removal, addition := RenamedOldName, RenamedNewName
+	if source.getParent() != destination.getParent() {
+		removal, addition = Removed, Added
+	}
+	v.reportChanges(getNameFilter(isDirectory), entryChange{source, removal}, entryChange{destination, addition})
+}

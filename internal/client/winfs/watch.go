@@ -1,0 +1,231 @@
+package winfs
+
+// A watch gets this client's changes by name, as they happen. It polls for those of other clients, and reports them as
+// NotifyEnumDir, which makes the caller list the directory.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// Each poll compares the directory's generation. Some also compare its listing, for changes within its files: the
+	// more entries it has, the fewer.
+	pollInterval       = 2 * time.Second
+	minPollsPerListing = 5
+	entriesPerPoll     = 100
+	maxQueuedChanges   = 1024
+)
+
+// ChangeFilter selects kinds of changes ([MS-SMB2] 2.2.35).
+type ChangeFilter uint32
+
+// The kinds of changes.
+const (
+	ChangeFileName      ChangeFilter = 0x001
+	ChangeDirectoryName ChangeFilter = 0x002
+	ChangeAttributes    ChangeFilter = 0x004
+	ChangeSize          ChangeFilter = 0x008
+	ChangeLastWrite     ChangeFilter = 0x010
+	ChangeLastAccess    ChangeFilter = 0x020
+	ChangeCreation      ChangeFilter = 0x040
+	ChangeStreamName    ChangeFilter = 0x200
+	ChangeStreamSize    ChangeFilter = 0x400
+	ChangeStreamWrite   ChangeFilter = 0x800
+)
+
+// ChangeAction is what has happened to a name ([MS-FSCC] 2.7.1).
+type ChangeAction uint32
+
+// The actions.
+const (
+	Added ChangeAction = iota + 1
+	Removed
+	Modified
+	RenamedOldName
+	RenamedNewName
+)
+
+// Change is an event in a watched directory, to which Path is relative.
+type Change struct {
+	Action ChangeAction
+	Path   string
+}
+
+type entryChange struct {
+	entry  link
+	action ChangeAction
+}
+
+// watch has the changes that a directory's handle has not yet received.
+type watch struct {
+	directory   format.FileID
+	filter      ChangeFilter
+	isRecursive bool
+	stopPolling context.CancelFunc
+
+	// The volume's mutex guards the fields below.
+	changes []Change
+	// status is NotifyEnumDir if changes is incomplete, and NotifyCleanup once the handle is closed.
+	status ntstatus.Status
+	// updated is closed and replaced when those change.
+	updated chan struct{}
+}
+
+func getNameFilter(isDirectory bool) ChangeFilter {
+	if isDirectory {
+		return ChangeDirectoryName
+	}
+	return ChangeFileName
+}
+
+func (w *watch) wakeWaiters() {
+	close(w.updated)
+	w.updated = make(chan struct{})
+}
+
+func (v *volume) setWatchStatus(w *watch, status ntstatus.Status) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if w.status != ntstatus.NotifyCleanup {
+		w.status, w.changes = status, nil
+		w.wakeWaiters()
+	}
+}
+
+func (h *Handle) reportModification(filter ChangeFilter) {
+	if h.streamName != "" && filter&ChangeSize != 0 {
+		filter = ChangeStreamSize | ChangeStreamWrite
+	}
+	h.node.volume.reportChange(h.getLink(), Modified, filter)
+}
+
+func (v *volume) reportChange(entry link, action ChangeAction, filter ChangeFilter) {
+	v.reportChanges(filter, entryChange{entry, action})
+}
+
+func (v *volume) reportChanges(filter ChangeFilter, changes ...entryChange) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for w := range v.watches {
+		for _, change := range changes {
+			depth := slices.Index(change.entry.directories, w.directory)
+			if w.status != 0 || w.filter&filter == 0 || depth < 0 || !w.isRecursive && depth < len(change.entry.names)-1 {
+				continue
+			}
+			reported := Change{change.action, formatPath(change.entry.names[depth:])}
+			if len(w.changes) == maxQueuedChanges {
+				w.status, w.changes = ntstatus.NotifyEnumDir, nil
+			} else if len(w.changes) == 0 || w.changes[len(w.changes)-1] != reported {
+				w.changes = append(w.changes, reported)
+			}
+			w.wakeWaiters()
+		}
+	}
+}
+
+// WaitForChanges returns the changes in the handle's directory since the previous call. The first call starts the
+// watch, which lasts until ctx ends or the handle is closed, and fixes filter and isRecursive. If there is no change
+// yet, the call waits for as long as the context from beginWait lasts.
+func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecursive bool, beginWait func() context.Context) ([]Change, error) {
+	if !h.isDirectory {
+		return nil, ntstatus.InvalidParameter
+	}
+	var w *watch
+	err := h.use(ctx, exclusiveGate, ReadData, func(*node) (err error) {
+		w, err = h.startWatch(ctx, filter, isRecursive)
+		return err
+	})
+	for v := h.node.volume; err == nil; {
+		v.mutex.Lock()
+		changes, status, updated := w.changes, w.status, w.updated
+		if w.changes = nil; status == ntstatus.NotifyEnumDir {
+			w.status = 0
+		}
+		v.mutex.Unlock()
+		if status != 0 {
+			return nil, status
+		} else if len(changes) > 0 {
+			return changes, nil
+		}
+		err = waitForSignal(beginWait(), nil, updated)
+	}
+	return nil, err
+}
+
+// startWatch requires the exclusive gate.
+func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursive bool) (*watch, error) {
+	if h.watch != nil {
+		return h.watch, nil
+	}
+	v, w := h.node.volume, &watch{directory: h.node.id, filter: filter, isRecursive: isRecursive, updated: make(chan struct{})}
+	state, err := h.fetchDirectoryState(ctx, directoryState{}, filter)
+	if err != nil {
+		return nil, err
+	}
+	ctx, w.stopPolling = context.WithCancel(ctx)
+	go h.pollDirectory(ctx, w, state)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	h.watch, v.watches[w] = w, true
+	return w, nil
+}
+
+// stopWatch requires the exclusive gate.
+func (h *Handle) stopWatch() {
+	if v := h.node.volume; h.watch != nil {
+		h.watch.stopPolling()
+		v.setWatchStatus(h.watch, ntstatus.NotifyCleanup)
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		delete(v.watches, h.watch)
+	}
+}
+
+// directoryState is what a poll compares.
+type directoryState struct {
+	generation, listingHash uint64
+	// pollsUntilListing is 0 if the next poll lists the directory.
+	pollsUntilListing int
+}
+
+func (h *Handle) fetchDirectoryState(ctx context.Context, previous directoryState, filter ChangeFilter) (state directoryState, err error) {
+	if h.isVolumeList() {
+		entries, err := h.share.listVolumeEntries(ctx)
+		return directoryState{listingHash: xxhash.Sum64(fmt.Append(nil, entries))}, err
+	}
+	v := h.node.volume
+	directory, err := v.inodes.Stat(ctx, h.node.id)
+	state = directoryState{directory.Generation, previous.listingHash, previous.pollsUntilListing - 1}
+	if err != nil || filter&^(ChangeFileName|ChangeDirectoryName) == 0 || previous.pollsUntilListing > 0 && state.generation == previous.generation {
+		return state, err
+	}
+	digest, entryCount := xxhash.New(), 0
+	err = v.visitEntries(ctx, h.node.id, func(entry namespace.Entry) {
+		entryCount++
+		fmt.Fprintln(digest, entry.Info.PlaintextGeneration, entry.Info.ChangeIndex)
+	})
+	return directoryState{directory.Generation, digest.Sum64(), minPollsPerListing - 1 + entryCount/entriesPerPoll}, err
+}
+
+func (h *Handle) pollDirectory(ctx context.Context, w *watch, previous directoryState) {
+	for range periodic.Ticks(ctx, pollInterval) {
+		state, err := h.fetchDirectoryState(ctx, previous, w.filter)
+		if err != nil {
+			continue
+		}
+		if state.generation != previous.generation || state.listingHash != previous.listingHash {
+			h.node.volume.setWatchStatus(w, ntstatus.NotifyEnumDir)
+		}
+		previous = state
+	}
+}
