@@ -24,24 +24,34 @@ func newBackupCommand(app *application) *cobra.Command {
 }
 
 func newBackupCreateCommand(app *application) *cobra.Command {
-	var replaces bool
+	var replaces, hasPeople bool
 	var source backup.Source
 	command := &cobra.Command{
-		Use:   "create [--snapshot NAME [--since NAME]] [--replace] VOLUME FILE",
+		Use:   "create [--snapshot NAME [--since NAME]] [--replace] {VOLUME | --people} FILE",
 		Short: "Write a backup of a volume that can be in use",
 		Long: `Create writes a volume's ciphertext, directory tree, keyring, members and quota to FILE, or to standard
 output for -. All comes from one instant. FILE appears only once the backup is complete. If the backup of
-a named snapshot to a file is interrupted, the same command resumes.`,
-		Example: "  blindfs backup create legal legal.backup\n  blindfs backup create --snapshot tuesday --since monday legal tuesday.increment",
-		Args:    cobra.ExactArgs(2),
+a named snapshot to a file is interrupted, the same command resumes.
+
+With --people, it writes the enrolments of all people and the disabled devices instead.`,
+		Example: "  blindfs backup create legal legal.backup\n  blindfs backup create --people people.backup\n  blindfs backup create --snapshot tuesday --since monday legal tuesday.increment",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if hasPeople {
+				return cobra.ExactArgs(1)(command, arguments)
+			}
+			return cobra.ExactArgs(2)(command, arguments)
+		},
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			source.VolumeName = arguments[0]
 			var summary backup.Summary
-			target := backupOutput{path: arguments[1], replaces: replaces, isResumable: source.SnapshotName != ""}
+			target := backupOutput{path: arguments[len(arguments)-1], replaces: replaces, isResumable: source.SnapshotName != ""}
 			err := target.writeWith(command, func(output io.Writer) (err error) {
-				if file, isFile := output.(*os.File); isFile && target.path != "-" {
+				switch file, isFile := output.(*os.File); {
+				case hasPeople:
+					summary, err = backup.WritePeople(command.Context(), c.Client, output)
+				case isFile && target.path != "-":
 					summary, err = backup.WriteFile(command.Context(), c.Client, source, file)
-				} else {
+				default:
 					summary, err = backup.Write(command.Context(), c.Client, source, output)
 				}
 				return err
@@ -49,12 +59,18 @@ a named snapshot to a file is interrupted, the same command resumes.`,
 			if err != nil {
 				return err
 			}
+			if err := backup.RecordCompletion(command.Context(), c.Client, summary); err != nil {
+				newWarningPrinter(command)(fmt.Errorf("the backup is complete, but the metrics may not show it: %w", err))
+			}
 			return printSummary(command.ErrOrStderr(), "backed up", summary)
 		}),
 	}
 	command.Flags().BoolVar(&replaces, "replace", false, "replace FILE if it exists")
 	command.Flags().StringVar(&source.SnapshotName, "snapshot", "", "copy the snapshot of this `name` (default: the current state)")
 	command.Flags().StringVar(&source.BaseName, "since", "", "copy only the changes since the snapshot of this `name`; see 'backup merge'")
+	command.Flags().BoolVar(&hasPeople, "people", false, "copy the cluster's people, and no volume")
+	command.MarkFlagsMutuallyExclusive("people", "snapshot")
+	command.MarkFlagsMutuallyExclusive("people", "since")
 	return command
 }
 
@@ -99,6 +115,10 @@ func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
 }
 
 func printSummary(output io.Writer, verb string, summary backup.Summary) error {
+	if summary.HasPeople {
+		_, err := fmt.Fprintf(output, "%s %d people of %s\n", verb, summary.EntryCount, summary.StartTime.UTC().Format(time.RFC3339))
+		return err
+	}
 	if summary.ResumedBytes > 0 {
 		verb = fmt.Sprintf("resumed after %s and %s", formatBytes(summary.ResumedBytes), verb)
 	}
@@ -138,7 +158,9 @@ func newBackupRestoreCommand(app *application) *cobra.Command {
 		Short: "Create a volume from a backup, in a cluster that has never held it",
 		Long: `Restore reads a backup from FILE, or from standard input for -. The volume appears once it is complete.
 After a failure, the same command resumes. A cluster accepts only one backup of a volume, so a regular
-file is verified before anything is stored. Members have no access until 'backup confirm'.`,
+file is verified before anything is stored. Members have no access until 'backup confirm'.
+
+A backup of people enrols the names that are unused, and disables the devices that were disabled.`,
 		Example: "  blindfs backup restore legal.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
@@ -163,7 +185,11 @@ file is verified before anything is stored. Members have no access until 'backup
 			if summary.WasRestored {
 				fmt.Fprintln(command.ErrOrStderr(), "An earlier run has restored this backup, so the volume is left as it is.")
 			}
-			fmt.Fprintln(command.ErrOrStderr(), "The volume admits no member and no change until 'blindfs backup confirm'.")
+			if summary.HasPeople {
+				fmt.Fprintln(command.ErrOrStderr(), "Repeat each 'blindfs person disable' that is newer than the backup, before you confirm a volume or grant one.")
+			} else {
+				fmt.Fprintln(command.ErrOrStderr(), "The volume admits no member and no change until 'blindfs backup confirm'.")
+			}
 			return printSummary(command.OutOrStdout(), "restored", summary)
 		}),
 	}

@@ -51,8 +51,8 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 	addGroup("Administration",
 		newStatusCommand(app), discardBrokenPipe(newStatusPageCommand(app)), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
 		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newAuditCommand(app))
-	addGroup("Trash and snapshots", newTrashCommand(app), newSnapshotCommand(app), newHoldCommand(app))
-	addGroup("Members", newPersonCommand(app), newGroupCommand(app), newMemberCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
+	addGroup("Trash and snapshots", newTrashCommand(app), newSnapshotCommand(app), newVersionsCommand(app), newHoldCommand(app))
+	addGroup("Members", newPersonCommand(app), newGroupCommand(app), newMemberCommand(app), newDevicesCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))
 	app.addPathCompletion(root)
 	app.reportPartialEffects(root)

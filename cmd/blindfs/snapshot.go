@@ -93,23 +93,45 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 func newSnapshotScheduleCommand(app *application) *cobra.Command {
 	var interval time.Duration
 	var keepCount uint32
+	buildSchedule := func(volume uint64) (*wire.SnapshotSchedule, error) {
+		if interval <= 0 || interval%time.Minute != 0 || interval/time.Second > math.MaxUint32 {
+			return nil, errcode.New(errcode.InvalidArgument, "--every is %v, expected a positive number of minutes", interval)
+		}
+		return &wire.SnapshotSchedule{Volume: volume, IntervalSeconds: uint32(interval / time.Second), KeepCount: keepCount}, nil
+	}
 	command := app.addCatalogRun(&cobra.Command{
-		Use:   "schedule --every INTERVAL --keep COUNT [--volume V]",
+		Use:   "schedule --every INTERVAL --keep COUNT [--volume V | --new-volumes]",
 		Short: "Have the servers create snapshots, and delete old ones",
 		Long: `Schedule sets the volume's schedule of one interval; a volume can have several. The servers create a
 snapshot now and once in every interval, and then delete all but the newest COUNT that have no legal hold.
---keep 0 removes the schedule and leaves its snapshots.`,
+--keep 0 removes the schedule and leaves its snapshots.
+
+--new-volumes sets the one schedule that each volume gets at its creation, which 'blindfs status' shows.`,
 		Example: "  blindfs snapshot schedule --every 1h --keep 48\n  blindfs snapshot schedule --every 24h --keep 90",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, c snapshotCatalog, _ []string) error {
-		if interval <= 0 || interval%time.Minute != 0 || interval/time.Second > math.MaxUint32 {
-			return errcode.New(errcode.InvalidArgument, "--every is %v, expected a positive number of minutes", interval)
+		schedule, err := buildSchedule(c.volume)
+		if err != nil {
+			return err
 		}
-		schedule := &wire.SnapshotSchedule{Volume: c.volume, IntervalSeconds: uint32(interval / time.Second), KeepCount: keepCount}
 		return c.SetSnapshotSchedule(command.Context(), schedule)
 	})
 	command.Flags().DurationVar(&interval, "every", 0, "`interval` between snapshots, such as 15m or 24h")
 	command.Flags().Uint32Var(&keepCount, "keep", 0, "`number` of snapshots to keep")
+	isDefault, runForVolume := command.Flags().Bool("new-volumes", false, "set the schedule of all volumes that are created from now on"), command.RunE
+	command.MarkFlagsMutuallyExclusive("volume", "new-volumes")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*isDefault {
+			return runForVolume(command, arguments)
+		}
+		return app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
+			schedule, err := buildSchedule(0)
+			if err = cmp.Or(err, c.RequireMetaFeatureLevel(command.Context(), format.FeatureLevel3, "a schedule for new volumes")); err == nil {
+				_, err = session.CallCluster(command.Context(), c.Client.Client, wire.SetDefaultSchedule, schedule)
+			}
+			return err
+		})(command, arguments)
+	}
 	requireFlags(command, "every", "keep")
 	return command
 }

@@ -30,6 +30,8 @@ type statusReport struct {
 	Sessions                 uint64       `json:"sessions"`
 	Volumes                  uint64       `json:"volumes"`
 	Snapshots                uint64       `json:"snapshots"`
+	DefaultIntervalSeconds   uint32       `json:"default_snapshot_interval_seconds"`
+	DefaultKeepCount         uint32       `json:"default_snapshot_keep_count"`
 	SnapshotBytes            uint64       `json:"snapshot_bytes"`
 	Problems                 []string     `json:"problems"`
 	Warnings                 []string     `json:"warnings"`
@@ -151,6 +153,7 @@ func (c *connection) getStatus(ctx context.Context) (*statusReport, error) {
 		GarbageBytes: status.GarbageBytes, StoredBytes: status.StoredBytes, MovingGroups: status.MovingGroups,
 		Sessions: status.SessionCount, Volumes: status.VolumeCount, Problems: append([]string{}, status.Problems...),
 		Warnings: append([]string{}, status.Warnings...), Snapshots: status.SnapshotCount, SnapshotBytes: status.SnapshotBlocks * format.BlockSize,
+		DefaultIntervalSeconds: status.DefaultIntervalSeconds, DefaultKeepCount: status.DefaultKeepCount,
 	}
 	if expiry := c.config.Credentials.GetCredentials().GetExpiry(); time.Until(expiry) < pki.RenewalPeriod {
 		report.Warnings = append(report.Warnings, "the certificate of this client expires at "+expiry.UTC().Format(time.RFC3339))
@@ -190,6 +193,9 @@ func printStatus(output io.Writer, report *statusReport) error {
 	}
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(table, "Warning: %s\n", escapeText(warning))
+	}
+	if report.DefaultKeepCount > 0 {
+		fmt.Fprintf(table, "New volumes get a snapshot every %v, and keep %d.\n", time.Duration(report.DefaultIntervalSeconds)*time.Second, report.DefaultKeepCount)
 	}
 	if report.Snapshots+report.SnapshotBytes > 0 {
 		fmt.Fprintf(table, "%d snapshots retain %s of file data.\n", report.Snapshots, formatBytes(report.SnapshotBytes))

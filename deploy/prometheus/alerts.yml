@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps answering with {{ $labels.error }}."
+      - alert: BlindfsSnapshotsLate
+        expr: blindfs_cluster_snapshot_delay_seconds > 3600 or blindfs_cluster_snapshot_stalled_volumes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled snapshots are late or have stopped."
       - alert: BlindfsCertificateExpiring
         expr: blindfs_certificate_expiry_timestamp_seconds - time() < 365 * 86400
         labels: {severity: warning}

@@ -42,8 +42,14 @@ type importer struct {
 // Restore creates the volume of a backup, which admits no member until ConfirmMembers. After a failure,
 // a call with the same backup resumes.
 func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, error) {
-	stream, err := newFullStreamReader(input)
+	stream, err := newStreamReader(input)
 	if err != nil {
+		return Summary{}, err
+	}
+	if stream.header.HasPeople {
+		return restorePeople(ctx, c, stream)
+	}
+	if err := stream.checkFull(); err != nil {
 		return Summary{}, err
 	}
 	if _, err := c.RefreshCluster(ctx); err != nil { // Shards may have been added for this restore.

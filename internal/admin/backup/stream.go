@@ -18,6 +18,7 @@ const (
 	magic = "blindfs backup\n"
 	// incrementalVersion keeps a release that knows only full backups from beginning a restore.
 	incrementalVersion = 1<<16 | format.Version
+	peopleVersion      = 2<<16 | format.Version
 	maxRecordSize      = 6 << 20
 	checksumSize       = 4
 	bufferSize         = 256 << 10
@@ -26,6 +27,9 @@ const (
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 func getVersion(header *wire.BackupHeader) uint32 {
+	if header.HasPeople {
+		return peopleVersion
+	}
 	if header.Base != nil {
 		return incrementalVersion
 	}
@@ -102,10 +106,17 @@ func newFullStreamReader(input io.Reader) (*streamReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if base := stream.header.Base; base != nil {
-		return nil, errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
+	return stream, stream.checkFull()
+}
+
+func (r *streamReader) checkFull() error {
+	if base := r.header.Base; base != nil {
+		return errcode.New(errcode.InvalidArgument, "the backup is incremental; merge it with a full backup of snapshot %q first", base.Name)
 	}
-	return stream, nil
+	if r.header.HasPeople {
+		return errcode.New(errcode.InvalidArgument, "the backup is of people, and has no volume")
+	}
+	return nil
 }
 
 func (r *streamReader) readBytes(size int) ([]byte, error) {
@@ -136,7 +147,8 @@ func (r *streamReader) readRecord() (*wire.BackupRecord, error) {
 	if r.checksum != binary.BigEndian.Uint32(body[size:]) || record.UnmarshalVTUnsafe(body[:size]) != nil || record.Content == nil {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is damaged", start)
 	}
-	if !isWellFormed(record, r.header.GetBase() != nil) {
+	isMisplaced := r.header != nil && record.GetTrailer() == nil && r.header.HasPeople != (record.GetPeople() != nil)
+	if isMisplaced || !isWellFormed(record, r.header.GetBase() != nil) {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is malformed", start)
 	}
 	r.summary.addRecord(record)
@@ -179,6 +191,10 @@ type Summary struct {
 	StartTime   time.Time `json:"start_time"`
 	EntryCount  uint64    `json:"entry_count"`
 	SealedBytes uint64    `json:"sealed_bytes"`
+	// HasPeople is set for a backup of people, whose EntryCount is their number.
+	HasPeople bool `json:"has_people,omitempty"`
+	// VolumeID is 0 with HasPeople.
+	VolumeID uint64 `json:"-"`
 	// BaseName is the snapshot that an incremental backup depends on.
 	BaseName string `json:"base,omitempty"`
 	// ResumedBytes is the part of the output that an interrupted call had written.
@@ -188,7 +204,9 @@ type Summary struct {
 func (s *Summary) addRecord(record *wire.BackupRecord) {
 	if header := record.GetHeader(); header != nil {
 		s.VolumeName, s.StartTime, s.BaseName = header.VolumeName, time.Unix(0, header.StartTimeNs), header.Base.GetName()
+		s.HasPeople, s.VolumeID = header.HasPeople, header.Id.GetVolume()
 	}
+	s.EntryCount += uint64(len(record.GetPeople().GetPeople()))
 	s.EntryCount += uint64(len(record.GetEntries().GetEntries()))
 	if record.GetChangedEntry() != nil {
 		s.EntryCount++

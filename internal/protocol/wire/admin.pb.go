@@ -663,8 +663,11 @@ type ClusterStatus struct {
 	SnapshotCount uint64   `protobuf:"varint,30,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	// The sum of ListSnapshotsResponse.retained_blocks over all volumes.
 	SnapshotBlocks uint64 `protobuf:"varint,31,opt,name=snapshot_blocks,json=snapshotBlocks,proto3" json:"snapshot_blocks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The schedule that each new volume gets, or 0 for none.
+	DefaultIntervalSeconds uint32 `protobuf:"varint,110,opt,name=default_interval_seconds,json=defaultIntervalSeconds,proto3" json:"default_interval_seconds,omitempty"`
+	DefaultKeepCount       uint32 `protobuf:"varint,111,opt,name=default_keep_count,json=defaultKeepCount,proto3" json:"default_keep_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -784,6 +787,20 @@ func (x *ClusterStatus) GetSnapshotCount() uint64 {
 func (x *ClusterStatus) GetSnapshotBlocks() uint64 {
 	if x != nil {
 		return x.SnapshotBlocks
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDefaultIntervalSeconds() uint32 {
+	if x != nil {
+		return x.DefaultIntervalSeconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDefaultKeepCount() uint32 {
+	if x != nil {
+		return x.DefaultKeepCount
 	}
 	return 0
 }
@@ -1368,7 +1385,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x04 \x01(\bR\n" +
-	"reconciled\"\xf8\x03\n" +
+	"reconciled\"\xe0\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12<\n" +
 	"\x1aunder_replicated_fragments\x18\x02 \x01(\x04R\x18underReplicatedFragments\x12#\n" +
@@ -1383,7 +1400,9 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vvolumeCount\x12\x1a\n" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
 	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
-	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\"\x8b\x04\n" +
+	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\x128\n" +
+	"\x18default_interval_seconds\x18n \x01(\rR\x16defaultIntervalSeconds\x12,\n" +
+	"\x12default_keep_count\x18o \x01(\rR\x10defaultKeepCount\"\x8b\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

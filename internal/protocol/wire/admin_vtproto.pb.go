@@ -615,6 +615,20 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefaultKeepCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultKeepCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.DefaultIntervalSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultIntervalSeconds))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SnapshotBlocks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBlocks))
 		i--
@@ -1492,6 +1506,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.SnapshotBlocks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotBlocks))
+	}
+	if m.DefaultIntervalSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultIntervalSeconds))
+	}
+	if m.DefaultKeepCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultKeepCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3460,6 +3480,44 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SnapshotBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultIntervalSeconds", wireType)
+			}
+			m.DefaultIntervalSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultIntervalSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultKeepCount", wireType)
+			}
+			m.DefaultKeepCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultKeepCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

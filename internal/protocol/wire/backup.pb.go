@@ -36,6 +36,7 @@ type BackupRecord struct {
 	//	*BackupRecord_Entries
 	//	*BackupRecord_Keyring
 	//	*BackupRecord_Trailer
+	//	*BackupRecord_People
 	Content       isBackupRecord_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -150,6 +151,15 @@ func (x *BackupRecord) GetTrailer() *BackupTrailer {
 	return nil
 }
 
+func (x *BackupRecord) GetPeople() *PeoplePage {
+	if x != nil {
+		if x, ok := x.Content.(*BackupRecord_People); ok {
+			return x.People
+		}
+	}
+	return nil
+}
+
 type isBackupRecord_Content interface {
 	isBackupRecord_Content()
 }
@@ -189,6 +199,11 @@ type BackupRecord_Trailer struct {
 	Trailer *BackupTrailer `protobuf:"bytes,5,opt,name=trailer,proto3,oneof"`
 }
 
+type BackupRecord_People struct {
+	// A backup of people has only these between its header and an empty trailer.
+	People *PeoplePage `protobuf:"bytes,9,opt,name=people,proto3,oneof"`
+}
+
 func (*BackupRecord_Header) isBackupRecord_Content() {}
 
 func (*BackupRecord_Window) isBackupRecord_Content() {}
@@ -205,6 +220,8 @@ func (*BackupRecord_Keyring) isBackupRecord_Content() {}
 
 func (*BackupRecord_Trailer) isBackupRecord_Content() {}
 
+func (*BackupRecord_People) isBackupRecord_Content() {}
+
 type BackupHeader struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Version     uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -214,7 +231,9 @@ type BackupHeader struct {
 	// If it is set, the windows are in the order of file ID and block. The first release does not set it.
 	Snapshot *SnapshotInfo `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Set for an incremental backup: the snapshot whose backup has all that is unchanged.
-	Base          *SnapshotInfo `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	Base *SnapshotInfo `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// The backup is of the cluster's people, and its id is empty.
+	HasPeople     bool `protobuf:"varint,7,opt,name=has_people,json=hasPeople,proto3" json:"has_people,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +308,13 @@ func (x *BackupHeader) GetBase() *SnapshotInfo {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *BackupHeader) GetHasPeople() bool {
+	if x != nil {
+		return x.HasPeople
+	}
+	return false
 }
 
 // BackupWindow holds the mapped blocks of one window of a file.
@@ -1143,7 +1169,7 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\ablindfs\x1a\rcluster.proto\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xc9\x03\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\fpeople.proto\x1a\x0esnapshot.proto\"\xf8\x03\n" +
 	"\fBackupRecord\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x15.blindfs.BackupHeaderH\x00R\x06header\x12/\n" +
 	"\x06window\x18\x02 \x01(\v2\x15.blindfs.BackupWindowH\x00R\x06window\x129\n" +
@@ -1152,8 +1178,9 @@ const file_backup_proto_rawDesc = "" +
 	"\rchanged_entry\x18\b \x01(\v2\x13.blindfs.ChangedKeyH\x00R\fchangedEntry\x124\n" +
 	"\aentries\x18\x03 \x01(\v2\x18.blindfs.ExportedEntriesH\x00R\aentries\x120\n" +
 	"\akeyring\x18\x04 \x01(\v2\x14.blindfs.KeyringPageH\x00R\akeyring\x122\n" +
-	"\atrailer\x18\x05 \x01(\v2\x16.blindfs.BackupTrailerH\x00R\atrailerB\t\n" +
-	"\acontent\"\xef\x01\n" +
+	"\atrailer\x18\x05 \x01(\v2\x16.blindfs.BackupTrailerH\x00R\atrailer\x12-\n" +
+	"\x06people\x18\t \x01(\v2\x13.blindfs.PeoplePageH\x00R\x06peopleB\t\n" +
+	"\acontent\"\x8e\x02\n" +
 	"\fBackupHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\"\n" +
 	"\x02id\x18\x02 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x1f\n" +
@@ -1161,7 +1188,9 @@ const file_backup_proto_rawDesc = "" +
 	"volumeName\x12\"\n" +
 	"\rstart_time_ns\x18\x04 \x01(\x03R\vstartTimeNs\x121\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x15.blindfs.SnapshotInfoR\bsnapshot\x12)\n" +
-	"\x04base\x18\x06 \x01(\v2\x15.blindfs.SnapshotInfoR\x04base\"\x9c\x01\n" +
+	"\x04base\x18\x06 \x01(\v2\x15.blindfs.SnapshotInfoR\x04base\x12\x1d\n" +
+	"\n" +
+	"has_people\x18\a \x01(\bR\thasPeople\"\x9c\x01\n" +
 	"\fBackupWindow\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12(\n" +
 	"\x05state\x18\x02 \x01(\v2\x12.blindfs.FileStateR\x05state\x12)\n" +
@@ -1254,12 +1283,13 @@ var file_backup_proto_goTypes = []any{
 	(*RestoreRequest)(nil),          // 14: blindfs.RestoreRequest
 	(*InodeView)(nil),               // 15: blindfs.InodeView
 	(*ChangedKey)(nil),              // 16: blindfs.ChangedKey
-	(*SnapshotInfo)(nil),            // 17: blindfs.SnapshotInfo
-	(*FileState)(nil),               // 18: blindfs.FileState
-	(*Extent)(nil),                  // 19: blindfs.Extent
-	(*Volume)(nil),                  // 20: blindfs.Volume
-	(*EntryKey)(nil),                // 21: blindfs.EntryKey
-	(*OperationID)(nil),             // 22: blindfs.OperationID
+	(*PeoplePage)(nil),              // 17: blindfs.PeoplePage
+	(*SnapshotInfo)(nil),            // 18: blindfs.SnapshotInfo
+	(*FileState)(nil),               // 19: blindfs.FileState
+	(*Extent)(nil),                  // 20: blindfs.Extent
+	(*Volume)(nil),                  // 21: blindfs.Volume
+	(*EntryKey)(nil),                // 22: blindfs.EntryKey
+	(*OperationID)(nil),             // 23: blindfs.OperationID
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: blindfs.BackupRecord.header:type_name -> blindfs.BackupHeader
@@ -1270,32 +1300,33 @@ var file_backup_proto_depIdxs = []int32{
 	6,  // 5: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
 	13, // 6: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
 	4,  // 7: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
-	9,  // 8: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
-	17, // 9: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
-	17, // 10: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
-	18, // 11: blindfs.BackupWindow.state:type_name -> blindfs.FileState
-	19, // 12: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
-	18, // 13: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
-	20, // 14: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
-	21, // 15: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
-	15, // 16: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
-	5,  // 17: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
-	15, // 18: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
-	5,  // 19: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
-	9,  // 20: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
-	22, // 21: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
-	2,  // 22: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
-	9,  // 23: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
-	5,  // 24: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
-	20, // 25: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
-	9,  // 26: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
-	13, // 27: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
-	4,  // 28: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 8: blindfs.BackupRecord.people:type_name -> blindfs.PeoplePage
+	9,  // 9: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
+	18, // 10: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
+	18, // 11: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
+	19, // 12: blindfs.BackupWindow.state:type_name -> blindfs.FileState
+	20, // 13: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
+	19, // 14: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
+	21, // 15: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
+	22, // 16: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
+	15, // 17: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
+	5,  // 18: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
+	15, // 19: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
+	5,  // 20: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
+	9,  // 21: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
+	23, // 22: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
+	2,  // 23: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
+	9,  // 24: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
+	5,  // 25: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
+	21, // 26: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
+	9,  // 27: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
+	13, // 28: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
+	4,  // 29: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1307,6 +1338,7 @@ func file_backup_proto_init() {
 	file_common_proto_init()
 	file_file_proto_init()
 	file_namespace_proto_init()
+	file_people_proto_init()
 	file_snapshot_proto_init()
 	file_backup_proto_msgTypes[0].OneofWrappers = []any{
 		(*BackupRecord_Header)(nil),
@@ -1317,6 +1349,7 @@ func file_backup_proto_init() {
 		(*BackupRecord_Entries)(nil),
 		(*BackupRecord_Keyring)(nil),
 		(*BackupRecord_Trailer)(nil),
+		(*BackupRecord_People)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1467,6 +1467,7 @@ type MemberCommand struct {
 	EnrolDevice     *EnrolDeviceRequest     `protobuf:"bytes,94,opt,name=enrol_device,json=enrolDevice,proto3" json:"enrol_device,omitempty"`
 	AddGrants       *AddGrantsRequest       `protobuf:"bytes,95,opt,name=add_grants,json=addGrants,proto3" json:"add_grants,omitempty"`
 	SetCreatorGrant *SetCreatorGrantRequest `protobuf:"bytes,96,opt,name=set_creator_grant,json=setCreatorGrant,proto3" json:"set_creator_grant,omitempty"`
+	RestorePeople   *PeoplePage             `protobuf:"bytes,110,opt,name=restore_people,json=restorePeople,proto3" json:"restore_people,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1609,6 +1610,13 @@ func (x *MemberCommand) GetAddGrants() *AddGrantsRequest {
 func (x *MemberCommand) GetSetCreatorGrant() *SetCreatorGrantRequest {
 	if x != nil {
 		return x.SetCreatorGrant
+	}
+	return nil
+}
+
+func (x *MemberCommand) GetRestorePeople() *PeoplePage {
+	if x != nil {
+		return x.RestorePeople
 	}
 	return nil
 }
@@ -2007,7 +2015,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\x95\b\n" +
+	"\x0e_session_owner\"\xd1\b\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -2028,7 +2036,8 @@ const file_members_proto_rawDesc = "" +
 	"\fenrol_device\x18^ \x01(\v2\x1b.blindfs.EnrolDeviceRequestR\venrolDevice\x128\n" +
 	"\n" +
 	"add_grants\x18_ \x01(\v2\x19.blindfs.AddGrantsRequestR\taddGrants\x12K\n" +
-	"\x11set_creator_grant\x18` \x01(\v2\x1f.blindfs.SetCreatorGrantRequestR\x0fsetCreatorGrant\"F\n" +
+	"\x11set_creator_grant\x18` \x01(\v2\x1f.blindfs.SetCreatorGrantRequestR\x0fsetCreatorGrant\x12:\n" +
+	"\x0erestore_people\x18n \x01(\v2\x13.blindfs.PeoplePageR\rrestorePeople\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +
@@ -2090,6 +2099,7 @@ var file_members_proto_goTypes = []any{
 	(*EnrolDeviceRequest)(nil),          // 31: blindfs.EnrolDeviceRequest
 	(*AddGrantsRequest)(nil),            // 32: blindfs.AddGrantsRequest
 	(*SetCreatorGrantRequest)(nil),      // 33: blindfs.SetCreatorGrantRequest
+	(*PeoplePage)(nil),                  // 34: blindfs.PeoplePage
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
@@ -2116,12 +2126,13 @@ var file_members_proto_depIdxs = []int32{
 	31, // 21: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
 	32, // 22: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
 	33, // 23: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
-	18, // 24: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	34, // 24: blindfs.MemberCommand.restore_people:type_name -> blindfs.PeoplePage
+	18, // 25: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }

@@ -1428,6 +1428,18 @@ func (m *MemberCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestorePeople != nil {
+		size, err := m.RestorePeople.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.SetCreatorGrant != nil {
 		size, err := m.SetCreatorGrant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2394,6 +2406,10 @@ func (m *MemberCommand) SizeVT() (n int) {
 	}
 	if m.SetCreatorGrant != nil {
 		l = m.SetCreatorGrant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestorePeople != nil {
+		l = m.RestorePeople.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6308,6 +6324,42 @@ func (m *MemberCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.SetCreatorGrant = &SetCreatorGrantRequest{}
 			}
 			if err := m.SetCreatorGrant.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestorePeople", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RestorePeople == nil {
+				m.RestorePeople = &PeoplePage{}
+			}
+			if err := m.RestorePeople.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -696,6 +696,213 @@ func (x *SetCreatorGrantRequest) GetGrant() *CreatorGrant {
 	return nil
 }
 
+// PeoplePage is a part of a backup of people.
+type PeoplePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With the recipient and is_disabled of each device.
+	People []*Person `protobuf:"bytes,1,rep,name=people,proto3" json:"people,omitempty"`
+	// Of every disabled device, enrolled or not. They follow all people.
+	DisabledDeviceKeys [][]byte `protobuf:"bytes,2,rep,name=disabled_device_keys,json=disabledDeviceKeys,proto3" json:"disabled_device_keys,omitempty"`
+	// In the reply to ExportPeople: empty after the last page.
+	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeoplePage) Reset() {
+	*x = PeoplePage{}
+	mi := &file_people_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeoplePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeoplePage) ProtoMessage() {}
+
+func (x *PeoplePage) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeoplePage.ProtoReflect.Descriptor instead.
+func (*PeoplePage) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PeoplePage) GetPeople() []*Person {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
+func (x *PeoplePage) GetDisabledDeviceKeys() [][]byte {
+	if x != nil {
+		return x.DisabledDeviceKeys
+	}
+	return nil
+}
+
+func (x *PeoplePage) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+type PageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the first page.
+	PageToken     []byte `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageRequest) Reset() {
+	*x = PageRequest{}
+	mi := &file_people_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageRequest) ProtoMessage() {}
+
+func (x *PageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
+func (*PageRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PageRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+type RestorePeopleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The people who were left out, because the cluster has other devices under that name, or one of theirs under another.
+	ConflictingNames []string `protobuf:"bytes,1,rep,name=conflicting_names,json=conflictingNames,proto3" json:"conflicting_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RestorePeopleResponse) Reset() {
+	*x = RestorePeopleResponse{}
+	mi := &file_people_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePeopleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePeopleResponse) ProtoMessage() {}
+
+func (x *RestorePeopleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePeopleResponse.ProtoReflect.Descriptor instead.
+func (*RestorePeopleResponse) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RestorePeopleResponse) GetConflictingNames() []string {
+	if x != nil {
+		return x.ConflictingNames
+	}
+	return nil
+}
+
+type ListConnectedDevicesResponse struct {
+	state   protoimpl.MessageState                 `protogen:"open.v1"`
+	Devices []*ListConnectedDevicesResponse_Device `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	// Empty after the last page.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConnectedDevicesResponse) Reset() {
+	*x = ListConnectedDevicesResponse{}
+	mi := &file_people_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConnectedDevicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConnectedDevicesResponse) ProtoMessage() {}
+
+func (x *ListConnectedDevicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConnectedDevicesResponse.ProtoReflect.Descriptor instead.
+func (*ListConnectedDevicesResponse) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListConnectedDevicesResponse) GetDevices() []*ListConnectedDevicesResponse_Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *ListConnectedDevicesResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 type FindMemberDevicesResponse_Device struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -712,7 +919,7 @@ type FindMemberDevicesResponse_Device struct {
 
 func (x *FindMemberDevicesResponse_Device) Reset() {
 	*x = FindMemberDevicesResponse_Device{}
-	mi := &file_people_proto_msgTypes[11]
+	mi := &file_people_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +931,7 @@ func (x *FindMemberDevicesResponse_Device) String() string {
 func (*FindMemberDevicesResponse_Device) ProtoMessage() {}
 
 func (x *FindMemberDevicesResponse_Device) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[11]
+	mi := &file_people_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +1000,7 @@ type ListMissingGrantsResponse_Volume struct {
 
 func (x *ListMissingGrantsResponse_Volume) Reset() {
 	*x = ListMissingGrantsResponse_Volume{}
-	mi := &file_people_proto_msgTypes[12]
+	mi := &file_people_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1012,7 @@ func (x *ListMissingGrantsResponse_Volume) String() string {
 func (*ListMissingGrantsResponse_Volume) ProtoMessage() {}
 
 func (x *ListMissingGrantsResponse_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[12]
+	mi := &file_people_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1052,7 @@ type AddGrantsRequest_Grant struct {
 
 func (x *AddGrantsRequest_Grant) Reset() {
 	*x = AddGrantsRequest_Grant{}
-	mi := &file_people_proto_msgTypes[13]
+	mi := &file_people_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1064,7 @@ func (x *AddGrantsRequest_Grant) String() string {
 func (*AddGrantsRequest_Grant) ProtoMessage() {}
 
 func (x *AddGrantsRequest_Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[13]
+	mi := &file_people_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,6 +1092,76 @@ func (x *AddGrantsRequest_Grant) GetGrant() []byte {
 		return x.Grant
 	}
 	return nil
+}
+
+type ListConnectedDevicesResponse_Device struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name in the certificate: that of an administrator of the cluster or an operator, or else a device's key.
+	Principal string `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	// Both are empty unless the principal is a device with an enrolment or an approval.
+	MemberName    string `protobuf:"bytes,2,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
+	DeviceName    string `protobuf:"bytes,3,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	SessionCount  uint64 `protobuf:"varint,4,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListConnectedDevicesResponse_Device) Reset() {
+	*x = ListConnectedDevicesResponse_Device{}
+	mi := &file_people_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListConnectedDevicesResponse_Device) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListConnectedDevicesResponse_Device) ProtoMessage() {}
+
+func (x *ListConnectedDevicesResponse_Device) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListConnectedDevicesResponse_Device.ProtoReflect.Descriptor instead.
+func (*ListConnectedDevicesResponse_Device) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *ListConnectedDevicesResponse_Device) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ListConnectedDevicesResponse_Device) GetMemberName() string {
+	if x != nil {
+		return x.MemberName
+	}
+	return ""
+}
+
+func (x *ListConnectedDevicesResponse_Device) GetDeviceName() string {
+	if x != nil {
+		return x.DeviceName
+	}
+	return ""
+}
+
+func (x *ListConnectedDevicesResponse_Device) GetSessionCount() uint64 {
+	if x != nil {
+		return x.SessionCount
+	}
+	return 0
 }
 
 var File_people_proto protoreflect.FileDescriptor
@@ -955,7 +1232,27 @@ const file_people_proto_rawDesc = "" +
 	"\x12recovery_recipient\x18\x02 \x01(\tR\x11recoveryRecipient\"[\n" +
 	"\x16SetCreatorGrantRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12+\n" +
-	"\x05grant\x18\x02 \x01(\v2\x15.blindfs.CreatorGrantR\x05grantB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x05grant\x18\x02 \x01(\v2\x15.blindfs.CreatorGrantR\x05grant\"\x8f\x01\n" +
+	"\n" +
+	"PeoplePage\x12'\n" +
+	"\x06people\x18\x01 \x03(\v2\x0f.blindfs.PersonR\x06people\x120\n" +
+	"\x14disabled_device_keys\x18\x02 \x03(\fR\x12disabledDeviceKeys\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\",\n" +
+	"\vPageRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\fR\tpageToken\"D\n" +
+	"\x15RestorePeopleResponse\x12+\n" +
+	"\x11conflicting_names\x18\x01 \x03(\tR\x10conflictingNames\"\x9e\x02\n" +
+	"\x1cListConnectedDevicesResponse\x12F\n" +
+	"\adevices\x18\x01 \x03(\v2,.blindfs.ListConnectedDevicesResponse.DeviceR\adevices\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x1a\x8d\x01\n" +
+	"\x06Device\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1f\n" +
+	"\vmember_name\x18\x02 \x01(\tR\n" +
+	"memberName\x12\x1f\n" +
+	"\vdevice_name\x18\x03 \x01(\tR\n" +
+	"deviceName\x12#\n" +
+	"\rsession_count\x18\x04 \x01(\x04R\fsessionCountB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_people_proto_rawDescOnce sync.Once
@@ -969,37 +1266,44 @@ func file_people_proto_rawDescGZIP() []byte {
 	return file_people_proto_rawDescData
 }
 
-var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_people_proto_goTypes = []any{
-	(*FindMemberDevicesRequest)(nil),         // 0: blindfs.FindMemberDevicesRequest
-	(*FindMemberDevicesResponse)(nil),        // 1: blindfs.FindMemberDevicesResponse
-	(*DisableDevicesRequest)(nil),            // 2: blindfs.DisableDevicesRequest
-	(*Person)(nil),                           // 3: blindfs.Person
-	(*GetPersonRequest)(nil),                 // 4: blindfs.GetPersonRequest
-	(*EnrolDeviceRequest)(nil),               // 5: blindfs.EnrolDeviceRequest
-	(*ListMissingGrantsRequest)(nil),         // 6: blindfs.ListMissingGrantsRequest
-	(*ListMissingGrantsResponse)(nil),        // 7: blindfs.ListMissingGrantsResponse
-	(*AddGrantsRequest)(nil),                 // 8: blindfs.AddGrantsRequest
-	(*CreatorGrant)(nil),                     // 9: blindfs.CreatorGrant
-	(*SetCreatorGrantRequest)(nil),           // 10: blindfs.SetCreatorGrantRequest
-	(*FindMemberDevicesResponse_Device)(nil), // 11: blindfs.FindMemberDevicesResponse.Device
-	(*ListMissingGrantsResponse_Volume)(nil), // 12: blindfs.ListMissingGrantsResponse.Volume
-	(*AddGrantsRequest_Grant)(nil),           // 13: blindfs.AddGrantsRequest.Grant
-	(*Member)(nil),                           // 14: blindfs.Member
+	(*FindMemberDevicesRequest)(nil),            // 0: blindfs.FindMemberDevicesRequest
+	(*FindMemberDevicesResponse)(nil),           // 1: blindfs.FindMemberDevicesResponse
+	(*DisableDevicesRequest)(nil),               // 2: blindfs.DisableDevicesRequest
+	(*Person)(nil),                              // 3: blindfs.Person
+	(*GetPersonRequest)(nil),                    // 4: blindfs.GetPersonRequest
+	(*EnrolDeviceRequest)(nil),                  // 5: blindfs.EnrolDeviceRequest
+	(*ListMissingGrantsRequest)(nil),            // 6: blindfs.ListMissingGrantsRequest
+	(*ListMissingGrantsResponse)(nil),           // 7: blindfs.ListMissingGrantsResponse
+	(*AddGrantsRequest)(nil),                    // 8: blindfs.AddGrantsRequest
+	(*CreatorGrant)(nil),                        // 9: blindfs.CreatorGrant
+	(*SetCreatorGrantRequest)(nil),              // 10: blindfs.SetCreatorGrantRequest
+	(*PeoplePage)(nil),                          // 11: blindfs.PeoplePage
+	(*PageRequest)(nil),                         // 12: blindfs.PageRequest
+	(*RestorePeopleResponse)(nil),               // 13: blindfs.RestorePeopleResponse
+	(*ListConnectedDevicesResponse)(nil),        // 14: blindfs.ListConnectedDevicesResponse
+	(*FindMemberDevicesResponse_Device)(nil),    // 15: blindfs.FindMemberDevicesResponse.Device
+	(*ListMissingGrantsResponse_Volume)(nil),    // 16: blindfs.ListMissingGrantsResponse.Volume
+	(*AddGrantsRequest_Grant)(nil),              // 17: blindfs.AddGrantsRequest.Grant
+	(*ListConnectedDevicesResponse_Device)(nil), // 18: blindfs.ListConnectedDevicesResponse.Device
+	(*Member)(nil),                              // 19: blindfs.Member
 }
 var file_people_proto_depIdxs = []int32{
-	11, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	11, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	14, // 2: blindfs.Person.devices:type_name -> blindfs.Member
-	14, // 3: blindfs.EnrolDeviceRequest.device:type_name -> blindfs.Member
-	12, // 4: blindfs.ListMissingGrantsResponse.volumes:type_name -> blindfs.ListMissingGrantsResponse.Volume
-	13, // 5: blindfs.AddGrantsRequest.grants:type_name -> blindfs.AddGrantsRequest.Grant
+	15, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	15, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	19, // 2: blindfs.Person.devices:type_name -> blindfs.Member
+	19, // 3: blindfs.EnrolDeviceRequest.device:type_name -> blindfs.Member
+	16, // 4: blindfs.ListMissingGrantsResponse.volumes:type_name -> blindfs.ListMissingGrantsResponse.Volume
+	17, // 5: blindfs.AddGrantsRequest.grants:type_name -> blindfs.AddGrantsRequest.Grant
 	9,  // 6: blindfs.SetCreatorGrantRequest.grant:type_name -> blindfs.CreatorGrant
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 7: blindfs.PeoplePage.people:type_name -> blindfs.Person
+	18, // 8: blindfs.ListConnectedDevicesResponse.devices:type_name -> blindfs.ListConnectedDevicesResponse.Device
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_people_proto_init() }
@@ -1014,7 +1318,7 @@ func file_people_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_people_proto_rawDesc), len(file_people_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,4 +144,7 @@ func (*FindMemberDevicesRequest) EstimateResponseMemory() int64 { return pageMem
 func (*GetPersonRequest) EstimateResponseMemory() int64 { return pageMemory }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*PageRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListMissingGrantsRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -1104,6 +1104,8 @@ type SnapshotCommand struct {
 	//	*SnapshotCommand_ReleaseHold
 	//	*SnapshotCommand_SetSchedule
 	//	*SnapshotCommand_EndDeletion
+	//	*SnapshotCommand_SetDefaultSchedule
+	//	*SnapshotCommand_RecordBackup
 	Command isSnapshotCommand_Command `protobuf_oneof:"command"`
 	// With publish, from feature level 2 on: it replaces the snapshot's time_ns.
 	FreezeTimeNs int64 `protobuf:"varint,70,opt,name=freeze_time_ns,json=freezeTimeNs,proto3" json:"freeze_time_ns,omitempty"`
@@ -1231,6 +1233,24 @@ func (x *SnapshotCommand) GetEndDeletion() *EndDeletionRequest {
 	return nil
 }
 
+func (x *SnapshotCommand) GetSetDefaultSchedule() *SnapshotSchedule {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_SetDefaultSchedule); ok {
+			return x.SetDefaultSchedule
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotCommand) GetRecordBackup() *CompletedBackup {
+	if x != nil {
+		if x, ok := x.Command.(*SnapshotCommand_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return nil
+}
+
 func (x *SnapshotCommand) GetFreezeTimeNs() int64 {
 	if x != nil {
 		return x.FreezeTimeNs
@@ -1288,6 +1308,15 @@ type SnapshotCommand_EndDeletion struct {
 	EndDeletion *EndDeletionRequest `protobuf:"bytes,9,opt,name=end_deletion,json=endDeletion,proto3,oneof"`
 }
 
+type SnapshotCommand_SetDefaultSchedule struct {
+	// The next two need feature level 3.
+	SetDefaultSchedule *SnapshotSchedule `protobuf:"bytes,110,opt,name=set_default_schedule,json=setDefaultSchedule,proto3,oneof"`
+}
+
+type SnapshotCommand_RecordBackup struct {
+	RecordBackup *CompletedBackup `protobuf:"bytes,111,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*SnapshotCommand_Begin) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_Publish) isSnapshotCommand_Command() {}
@@ -1305,6 +1334,10 @@ func (*SnapshotCommand_ReleaseHold) isSnapshotCommand_Command() {}
 func (*SnapshotCommand_SetSchedule) isSnapshotCommand_Command() {}
 
 func (*SnapshotCommand_EndDeletion) isSnapshotCommand_Command() {}
+
+func (*SnapshotCommand_SetDefaultSchedule) isSnapshotCommand_Command() {}
+
+func (*SnapshotCommand_RecordBackup) isSnapshotCommand_Command() {}
 
 // SnapshotStep is a request of the cluster group's leader to a shard, and that shard's command. It is idempotent.
 type SnapshotStep struct {
@@ -1420,6 +1453,61 @@ func (x *SnapshotStepResponse) GetMore() bool {
 	return false
 }
 
+// CompletedBackup is what a client reports for the metrics.
+type CompletedBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a backup of people.
+	Volume uint64 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The instant that the backup holds, in Unix seconds.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompletedBackup) Reset() {
+	*x = CompletedBackup{}
+	mi := &file_snapshot_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompletedBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompletedBackup) ProtoMessage() {}
+
+func (x *CompletedBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_snapshot_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompletedBackup.ProtoReflect.Descriptor instead.
+func (*CompletedBackup) Descriptor() ([]byte, []int) {
+	return file_snapshot_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CompletedBackup) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *CompletedBackup) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
@@ -1502,7 +1590,7 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
 	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xa2\x04\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xb2\x05\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1513,7 +1601,9 @@ const file_snapshot_proto_rawDesc = "" +
 	"place_hold\x18\x06 \x01(\v2\x19.blindfs.PlaceHoldRequestH\x00R\tplaceHold\x12@\n" +
 	"\frelease_hold\x18\a \x01(\v2\x1b.blindfs.ReleaseHoldRequestH\x00R\vreleaseHold\x12>\n" +
 	"\fset_schedule\x18\b \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\vsetSchedule\x12@\n" +
-	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletion\x12$\n" +
+	"\fend_deletion\x18\t \x01(\v2\x1b.blindfs.EndDeletionRequestH\x00R\vendDeletion\x12M\n" +
+	"\x14set_default_schedule\x18n \x01(\v2\x19.blindfs.SnapshotScheduleH\x00R\x12setDefaultSchedule\x12?\n" +
+	"\rrecord_backup\x18o \x01(\v2\x18.blindfs.CompletedBackupH\x00R\frecordBackup\x12$\n" +
 	"\x0efreeze_time_ns\x18F \x01(\x03R\ffreezeTimeNs\x12$\n" +
 	"\x0eis_by_operator\x18P \x01(\bR\fisByOperatorB\t\n" +
 	"\acommand\"\xc0\x01\n" +
@@ -1530,7 +1620,10 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x04THAW\x10\x03\x12\b\n" +
 	"\x04DROP\x10\x04\"*\n" +
 	"\x14SnapshotStepResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04moreB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x04more\x18\x01 \x01(\bR\x04more\"=\n" +
+	"\x0fCompletedBackup\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04timeB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_snapshot_proto_rawDescOnce sync.Once
@@ -1545,7 +1638,7 @@ func file_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_snapshot_proto_goTypes = []any{
 	(SnapshotStep_Action)(0),        // 0: blindfs.SnapshotStep.Action
 	(*SnapshotInfo)(nil),            // 1: blindfs.SnapshotInfo
@@ -1565,7 +1658,8 @@ var file_snapshot_proto_goTypes = []any{
 	(*SnapshotCommand)(nil),         // 15: blindfs.SnapshotCommand
 	(*SnapshotStep)(nil),            // 16: blindfs.SnapshotStep
 	(*SnapshotStepResponse)(nil),    // 17: blindfs.SnapshotStepResponse
-	(*EntryValue)(nil),              // 18: blindfs.EntryValue
+	(*CompletedBackup)(nil),         // 18: blindfs.CompletedBackup
+	(*EntryValue)(nil),              // 19: blindfs.EntryValue
 }
 var file_snapshot_proto_depIdxs = []int32{
 	2,  // 0: blindfs.SnapshotInfo.hold:type_name -> blindfs.LegalHold
@@ -1574,7 +1668,7 @@ var file_snapshot_proto_depIdxs = []int32{
 	1,  // 3: blindfs.ListSnapshotsResponse.snapshots:type_name -> blindfs.SnapshotInfo
 	3,  // 4: blindfs.ListSnapshotsResponse.schedules:type_name -> blindfs.SnapshotSchedule
 	12, // 5: blindfs.ListChangedKeysResponse.keys:type_name -> blindfs.ChangedKey
-	18, // 6: blindfs.ChangedKey.entry:type_name -> blindfs.EntryValue
+	19, // 6: blindfs.ChangedKey.entry:type_name -> blindfs.EntryValue
 	1,  // 7: blindfs.PendingSnapshot.info:type_name -> blindfs.SnapshotInfo
 	14, // 8: blindfs.SnapshotCommand.begin:type_name -> blindfs.PendingSnapshot
 	5,  // 9: blindfs.SnapshotCommand.delete:type_name -> blindfs.SnapshotReference
@@ -1582,12 +1676,14 @@ var file_snapshot_proto_depIdxs = []int32{
 	7,  // 11: blindfs.SnapshotCommand.release_hold:type_name -> blindfs.ReleaseHoldRequest
 	3,  // 12: blindfs.SnapshotCommand.set_schedule:type_name -> blindfs.SnapshotSchedule
 	13, // 13: blindfs.SnapshotCommand.end_deletion:type_name -> blindfs.EndDeletionRequest
-	0,  // 14: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 14: blindfs.SnapshotCommand.set_default_schedule:type_name -> blindfs.SnapshotSchedule
+	18, // 15: blindfs.SnapshotCommand.record_backup:type_name -> blindfs.CompletedBackup
+	0,  // 16: blindfs.SnapshotStep.action:type_name -> blindfs.SnapshotStep.Action
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_proto_init() }
@@ -1606,6 +1702,8 @@ func file_snapshot_proto_init() {
 		(*SnapshotCommand_ReleaseHold)(nil),
 		(*SnapshotCommand_SetSchedule)(nil),
 		(*SnapshotCommand_EndDeletion)(nil),
+		(*SnapshotCommand_SetDefaultSchedule)(nil),
+		(*SnapshotCommand_RecordBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1613,7 +1711,7 @@ func file_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_snapshot_proto_rawDesc), len(file_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -266,6 +266,12 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	mustSucceed(volume.GetServiceTime(ctx))
 	mustSucceed(backup.Write(ctx, administrator, backup.Source{VolumeName: "scratch", SnapshotName: "latest", BaseName: "base"}, io.Discard))
 	mustSucceed(session.CallCluster(ctx, administrator.Client, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: stored.Id, IntervalSeconds: 60, KeepCount: 1}))
+	people, err := metaclient.Call(ctx, operator, format.ClusterGroup, wire.ExportPeople, &wire.PageRequest{})
+	require.NoError(t, err)
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.RestorePeople, people))
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.ListConnectedDevices, &wire.PageRequest{}))
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.RecordBackup, &wire.CompletedBackup{Volume: stored.Id, Time: 1}))
+	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetDefaultSchedule, &wire.SnapshotSchedule{IntervalSeconds: 86400, KeepCount: 1}))
 	mustSucceed(metaclient.Call(ctx, operator, format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: stored.Id, LimitBlocks: 1 << 40}))
 	for _, name := range []string{"restored", "purged", "trashed"} {
 		mustSucceed(volume.Create(ctx, format.RootID, name, namespace.NewInode{}))

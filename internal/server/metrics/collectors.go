@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/storage"
@@ -24,12 +25,13 @@ const (
 // NewMetaCollector returns the metrics of a metadata server. While the server leads the cluster
 // group, they include those of the whole cluster.
 func NewMetaCollector(server *meta.Server) prometheus.Collector {
-	cache := &statusCache{server: server}
+	cache, volumes := &statusCache{server: server}, &volumeCache{server: server}
 	return collectorFunc(func(w writer) {
 		w.writeRequests(server.GetRPCServer())
 		w.writeRaft(server.GetConsensusStatus())
 		if status := cache.getStatus(); status != nil {
 			w.writeCluster(status)
+			volumes.writeMetrics(w)
 		}
 	})
 }
@@ -76,6 +78,8 @@ func (w writer) writeCluster(status *wire.ClusterStatus) {
 	w.writeGauge("cluster_moving_groups", float64(status.MovingGroups), "Placement groups that are being copied to other servers.")
 	w.writeGauge("cluster_sessions", float64(status.SessionCount), "Client sessions.")
 	w.writeGauge("cluster_volumes", float64(status.VolumeCount), "Volumes.")
+	w.writeGauge("cluster_snapshots", float64(status.SnapshotCount), "Snapshots of all volumes.")
+	w.writeGauge("cluster_snapshot_bytes", float64(status.SnapshotBlocks*format.BlockSize), "File data that only snapshots retain.")
 	for _, node := range status.Nodes {
 		if isDrained := node.Draining && node.GroupCount == 0; isDrained {
 			continue

@@ -227,6 +227,8 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 		return applyAddGrants(tx, command.AddGrants)
 	case command.SetCreatorGrant != nil:
 		return applySetCreatorGrant(tx, command.SetCreatorGrant)
+	case command.RestorePeople != nil:
+		applyRestorePeople(tx, command.RestorePeople)
 	case command.ExposeKeys:
 		applyExposeKeys(tx)
 	case command.FinishRemoval != nil:

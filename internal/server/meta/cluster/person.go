@@ -136,11 +136,16 @@ func applyEnrolDevice(tx *auditWriter, request *wire.EnrolDeviceRequest) error {
 	}
 	person.Devices = append(person.Devices, &wire.Member{Approval: request.Device.Approval})
 	tx.Set(encodePersonKey(name), wire.MustMarshal(person))
-	tx.Set(encodeDevicePersonKey(enrolment.DeviceKey), []byte(name))
-	tx.Set(encodeRecipientKey(enrolment.RecipientHash), []byte(request.Device.Recipient))
-	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_ENROL_DEVICE, MemberName: name, DeviceName: enrolment.DeviceName, DeviceKey: enrolment.DeviceKey})
+	indexEnrolment(tx, enrolment, request.Device.Recipient)
 	closeInvitations(tx, 0, name, enrolment.DeviceKey)
 	return nil
+}
+
+// indexEnrolment stores all of an enrolment that is outside its person's record.
+func indexEnrolment(tx *auditWriter, enrolment *wire.Approval, recipient string) {
+	tx.Set(encodeDevicePersonKey(enrolment.DeviceKey), []byte(enrolment.MemberName))
+	tx.Set(encodeRecipientKey(enrolment.RecipientHash), []byte(recipient))
+	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_ENROL_DEVICE, MemberName: enrolment.MemberName, DeviceName: enrolment.DeviceName, DeviceKey: enrolment.DeviceKey})
 }
 
 func (s *service) handleEnrolDevice(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.EnrolDeviceRequest) (*wire.Empty, error) {
@@ -172,13 +177,18 @@ func (s *service) handleGetPerson(ctx context.Context, _ rpc.Peer, request *wire
 		if person = findPerson(reader, cmp.Or(request.Name, getPersonName(reader, request.DeviceKey))); person == nil {
 			return errcode.New(errcode.NotFound, "no person %q is enrolled", request.Name)
 		}
-		for _, device := range person.Devices {
-			enrolment := storedApproval{signed: device.Approval}.decode()
-			device.Recipient, device.IsDisabled = string(reader.Get(encodeRecipientKey(enrolment.RecipientHash))), isDisabled(reader, enrolment.DeviceKey)
-		}
+		completeDevices(reader, person)
 		return nil
 	})
 	return person, err
+}
+
+// completeDevices adds the fields that a stored person lacks.
+func completeDevices(reader kv.Reader, person *wire.Person) {
+	for _, device := range person.Devices {
+		enrolment := storedApproval{signed: device.Approval}.decode()
+		device.Recipient, device.IsDisabled = string(reader.Get(encodeRecipientKey(enrolment.RecipientHash))), isDisabled(reader, enrolment.DeviceKey)
+	}
 }
 
 // checkOwnDevice fails unless the signer of approval may give its own access to volume to that device.

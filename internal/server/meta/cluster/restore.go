@@ -173,7 +173,7 @@ func publishVolume(tx kv.Writer, id uint64, trailer *wire.BackupTrailer) error {
 		KeyEpoch: exported.KeyEpoch, KeyCommitment: exported.KeyCommitment, Delegations: exported.Delegations, DeniedNames: exported.DeniedNames,
 	}
 	if chain.IsGroupName(volume.Name) {
-		volume.GroupKey = chain.Hash(tx.Get(encodeRecordKey(id, 1)))
+		volume.GroupKey, volume.CreatorGrant = chain.Hash(tx.Get(encodeRecordKey(id, 1))), exported.CreatorGrant
 	}
 	if err := validateVolume(volume); err != nil {
 		return err

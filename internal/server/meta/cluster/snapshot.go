@@ -112,6 +112,10 @@ func applySnapshotCommand(tx *auditWriter, command *wire.SnapshotCommand) (*wire
 		return applyReleaseHold(tx, command.ReleaseHold)
 	case *wire.SnapshotCommand_SetSchedule:
 		return nil, applySetSchedule(tx, command.SetSchedule)
+	case *wire.SnapshotCommand_SetDefaultSchedule:
+		applySetDefaultSchedule(tx, command.SetDefaultSchedule)
+	case *wire.SnapshotCommand_RecordBackup:
+		applyRecordBackup(tx, command.RecordBackup)
 	case *wire.SnapshotCommand_EndDeletion:
 		return nil, applyEndDeletion(tx, command.EndDeletion)
 	default:

@@ -91,15 +91,19 @@ func postponeSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	}
 }
 
-// advanceSchedule follows a scheduled snapshot. The volume's random ID sets the phase, which spreads
-// the schedules of many volumes over their interval.
+// getNextDueTime takes the phase from the volume's random ID, which spreads the schedules of many volumes over their interval.
+func getNextDueTime(schedule *wire.SnapshotSchedule, after time.Time) int64 {
+	now, interval := after.Unix(), int64(schedule.IntervalSeconds)
+	return now + interval - (now+int64(schedule.Volume%uint64(interval)))%interval
+}
+
+// advanceSchedule follows a scheduled snapshot.
 func advanceSchedule(tx *auditWriter, volume uint64, intervalSeconds uint32) {
 	schedule := findSchedule(tx, volume, intervalSeconds)
 	if schedule == nil {
 		return
 	}
-	now, interval := tx.time.Unix(), int64(intervalSeconds)
-	storeSchedule(tx, schedule, now+interval-(now+int64(volume%uint64(interval)))%interval)
+	storeSchedule(tx, schedule, getNextDueTime(schedule, tx.time))
 	expireSnapshots(tx, volume, intervalSeconds)
 }
 
@@ -144,9 +148,16 @@ func countAgedSnapshots(infos []*wire.SnapshotInfo, schedule *wire.SnapshotSched
 	return 0
 }
 
-func (s *service) handleSetSnapshotSchedule(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, schedule *wire.SnapshotSchedule) (*wire.Empty, error) {
+func validateInterval(schedule *wire.SnapshotSchedule) error {
 	if schedule.IntervalSeconds < minIntervalSeconds || schedule.IntervalSeconds%60 != 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "interval is %d s, expected a positive number of minutes", schedule.IntervalSeconds)
+		return errcode.New(errcode.InvalidArgument, "interval is %d s, expected a positive number of minutes", schedule.IntervalSeconds)
+	}
+	return nil
+}
+
+func (s *service) handleSetSnapshotSchedule(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, schedule *wire.SnapshotSchedule) (*wire.Empty, error) {
+	if err := validateInterval(schedule); err != nil {
+		return nil, err
 	}
 	command := &wire.SnapshotCommand{Command: &wire.SnapshotCommand_SetSchedule{SetSchedule: schedule}}
 	return &wire.Empty{}, s.proposeRetentionCommand(ctx, origin, peer, schedule.Volume, &schedule.DeviceProof, command)

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -10,9 +11,9 @@ import (
 
 // describeStalledSchedules returns a problem for each volume at MaxSnapshots whose next scheduled snapshot is due
 // within minIntervalSeconds. One that was refused always is.
-func (s *service) describeStalledSchedules(reader kv.Reader) (problems []string) {
+func describeStalledSchedules(reader kv.Reader, now time.Time) (problems []string) {
 	volumes := map[uint64]bool{}
-	end := encodeIDKey(prefixDueSchedule, uint64(s.config.WallClock().Unix())+minIntervalSeconds+1)
+	end := encodeIDKey(prefixDueSchedule, uint64(now.Unix())+minIntervalSeconds+1)
 	reader.Scan([]byte{prefixDueSchedule}, end, func(_, value []byte) bool {
 		volumes[wire.DecodeStored[wire.SnapshotSchedule](value).Volume] = true
 		return true

@@ -61,6 +61,9 @@ const (
 
 	prefixPendingRemoval = 92 // volume ID, epoch -> its wire.AccessChange, until the sessions of the removed devices have ended
 
+	prefixBackupTime      = 110 // volume ID, or 0 for people -> the Unix time of the newest completed backup
+	prefixDefaultSchedule = 111 // -> the wire.SnapshotSchedule of new volumes
+
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
 )
@@ -143,7 +146,7 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	case command.SetSessionSilences != nil:
 		result.err = applySessionSilences(tx, entry.Term, command.SetSessionSilences)
 	case command.CreateVolume != nil:
-		result.err = applyCreateVolume(tx, command.CreateVolume)
+		result.err = applyCreateVolume(audited, command.CreateVolume)
 	case command.Member != nil:
 		result.err = applyMemberCommand(audited, entry.Time, command.Member)
 	case command.Snapshot != nil:

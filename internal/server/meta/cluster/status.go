@@ -37,7 +37,9 @@ func (s *service) handleGetStatus(ctx context.Context, _ rpc.Peer, _ *wire.Empty
 	err = s.group.ReadLocal(func(reader kv.Reader) error {
 		status.SessionCount, status.VolumeCount = sessionCount.get(reader), volumeCount.get(reader)
 		status.SnapshotCount = snapshotCount.get(reader)
-		status.Problems = append(status.Problems, s.describeStalledSchedules(reader)...)
+		schedule := findDefaultSchedule(reader)
+		status.DefaultIntervalSeconds, status.DefaultKeepCount = schedule.GetIntervalSeconds(), schedule.GetKeepCount()
+		status.Problems = append(status.Problems, describeStalledSchedules(reader, s.config.WallClock())...)
 		return nil
 	})
 	if err != nil {

@@ -20,7 +20,7 @@ func TestRecoveredKeySealsNoNewData(t *testing.T) {
 	var creationErr, confirmationErr error
 	var suspended, confirmed *wire.ReadAccessResponse
 	require.NoError(t, db.Store(0).Update(1, 1, func(tx kv.Writer) {
-		creationErr = applyCreateVolume(tx, &wire.Volume{Id: volume, Name: "legal", Keyring: [][]byte{{1}}})
+		creationErr = applyCreateVolume(&auditWriter{Writer: tx}, &wire.Volume{Id: volume, Name: "legal", Keyring: [][]byte{{1}}})
 		StateMachine{}.Recover(tx, consensus.Entry{})
 		suspended = readAccess(tx, &wire.ReadAccessRequest{Volume: volume})
 		confirmationErr = confirmMembers(tx, volume, true)

@@ -118,7 +118,7 @@ func storeVolume(tx kv.Writer, volume *wire.Volume) {
 	tx.Set(encodeVolumeKey(volume.Name), wire.MustMarshal(volume))
 }
 
-func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
+func applyCreateVolume(tx *auditWriter, request *wire.Volume) error {
 	nameKey := encodeIDKey(prefixVolumeName, request.Id)
 	switch existingName := tx.Get(nameKey); {
 	case existingName != nil && string(existingName) == request.Name:
@@ -153,6 +153,7 @@ func applyCreateVolume(tx kv.Writer, request *wire.Volume) error {
 		appendAccessChange(tx, &wire.AccessChange{Volume: volume.Id, KeyEpoch: volume.KeyEpoch})
 	}
 	volumeCount.add(tx, 1)
+	inheritDefaultSchedule(tx, volume)
 	return nil
 }
 
@@ -171,7 +172,7 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 }
 
 func retireVolumeID(tx kv.Writer, id uint64) {
-	for _, prefix := range []byte{prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch, prefixExposedEpoch, prefixRetainedGrant} {
+	for _, prefix := range []byte{prefixBackupTime, prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch, prefixExposedEpoch, prefixRetainedGrant} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}
