@@ -7,11 +7,15 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
 const (
 	maxConcurrentDirectories = 16
+	// maxConcurrentVisits exceeds maxWeight, because a removal buffers nothing and takes several round trips.
+	maxConcurrentVisits = 256
 	// maxUnrelatedEntries bounds the listing of a destination that has more entries than its source.
 	maxUnrelatedEntries = 1024
 )
@@ -128,6 +132,8 @@ func (c *copier) finishDirectories(ctx context.Context) error {
 
 // visitDeepestFirst visits the entries of each depth concurrently.
 func (c *copier) visitDeepestFirst(ctx context.Context, entries []item, visit func(context.Context, item) error) error {
+	c.weight = semaphore.NewWeighted(maxConcurrentVisits)
+	defer func() { c.weight = semaphore.NewWeighted(maxWeight) }()
 	var levels [][]item
 	for _, entry := range entries {
 		for entry.depth >= len(levels) {
