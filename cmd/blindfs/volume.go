@@ -30,7 +30,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 			reports := []map[string]string{}
 			err := c.VisitVolumes(command.Context(), func(volume *wire.Volume) (err error) {
 				if asJSON {
-					reports = append(reports, map[string]string{"name": volume.Name})
+					reports = append(reports, map[string]string{"name": volume.Name, "id": fmt.Sprintf("%016x", volume.Id)})
 				} else {
 					_, err = fmt.Fprintln(command.OutOrStdout(), formatName(volume.Name))
 				}

@@ -147,4 +147,7 @@ func (*GetPersonRequest) EstimateResponseMemory() int64 { return pageMemory }
 func (*PageRequest) EstimateResponseMemory() int64 { return pageMemory }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*PeoplePage) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListMissingGrantsRequest) EstimateResponseMemory() int64 { return pageMemory }
