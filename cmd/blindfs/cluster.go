@@ -70,15 +70,20 @@ Then, on its machine:
   blindfs meta init --config NODE_ID/server.toml      (once, on each metadata server)
   blindfs meta --config NODE_ID/server.toml
   blindfs storage --config NODE_ID/server.toml
-Then create the first volume, and move %s offline:
-  blindfs --config %s volume create default
-`, directory, filepath.Join(directory, "admin", "recovery-identity.txt"), deployment.GetClientConfigPath(directory))
+`, directory)
+			if plan.PrimaryDirectory != "" {
+				fmt.Fprintf(table, "Then start the mirror:\n  blindfs --config %s mirror run --standby %s\n", deployment.GetClientConfigPath(plan.PrimaryDirectory), deployment.GetClientConfigPath(directory))
+			} else {
+				fmt.Fprintf(table, "Then create the first volume, and move %s offline:\n  blindfs --config %s volume create default\n",
+					filepath.Join(directory, "admin", "recovery-identity.txt"), deployment.GetClientConfigPath(directory))
+			}
 			return table.Flush()
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", "output `directory`")
 	command.Flags().StringSliceVar(&metaAddresses, "meta", nil, "`addresses` of at least 3 metadata servers, or of 1")
 	command.Flags().StringSliceVar(&storageAddresses, "storage", nil, "`addresses` of at least 3 storage servers")
+	addStandbyFlag(command, &plan.PrimaryDirectory)
 	addLayoutFlags(command, &plan.Layout)
 	requireFlags(command, "dir", "meta", "storage")
 	return command

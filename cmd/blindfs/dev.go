@@ -39,12 +39,13 @@ func newDevCommand() *cobra.Command {
 			for _, node := range cluster.Nodes() {
 				fmt.Fprintf(table, "%s\t%d\t%s\n", node.ID, node.PID, node.Address)
 			}
-			fmt.Fprintf(table, "\nThe cluster accepts writes. Set BLINDFS_CONFIG to %s\n", cluster.ConfigPath())
+			fmt.Fprintf(table, "\nThe cluster is up. Set BLINDFS_CONFIG to %s\n", cluster.ConfigPath())
 			return table.Flush()
 		},
 	}
 	up.Flags().IntVar(&options.MetaCount, "meta", 0, "number of metadata servers of a new cluster (default 3)")
 	up.Flags().IntVar(&options.StorageCount, "storage", 0, "number of storage servers of a new cluster (default 6)")
+	addStandbyFlag(up, &options.PrimaryDirectory)
 	addLayoutFlags(up, &options.Layout)
 
 	start := &cobra.Command{

@@ -50,7 +50,7 @@ Exit codes: 0 success, 1 other failure, 2 invalid argument, 3 not found, 4 permi
 		newRmCommand(app), newTailCommand(app), newDuCommand(app), discardBrokenPipe(newMountCommand(app)), discardBrokenPipe(newServeCommand(app)))
 	addGroup("Administration",
 		newStatusCommand(app), discardBrokenPipe(newStatusPageCommand(app)), newFsckCommand(app), newBenchCommand(app), newVolumeCommand(app), newDrainCommand(app),
-		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newAuditCommand(app))
+		newClusterCommand(app), newQuotaCommand(app), newBackupCommand(app), newMirrorCommand(app), newAuditCommand(app))
 	addGroup("Trash and snapshots", newTrashCommand(app), newSnapshotCommand(app), newVersionsCommand(app), newHoldCommand(app))
 	addGroup("Members", newPersonCommand(app), newGroupCommand(app), newMemberCommand(app), newDevicesCommand(app), newJoinCommand(app), newIdentityCommand(app), newRecoverCommand(app))
 	addGroup("Servers", discardBrokenPipe(newMetaCommand(app)), discardBrokenPipe(newStorageCommand(app)))

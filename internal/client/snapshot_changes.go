@@ -55,7 +55,7 @@ func (c *Client) VisitChangedKeys(ctx context.Context, query *wire.ListChangedKe
 }
 
 func (c *Client) listChangedKeys(ctx context.Context, query *wire.ListChangedKeysRequest, shard uint32, after []byte) ([]*wire.ChangedKey, error) {
-	request := &wire.ListChangedKeysRequest{Shard: shard, Volume: query.Volume, BaseSnapshot: query.BaseSnapshot, Snapshot: query.Snapshot, After: after}
+	request := &wire.ListChangedKeysRequest{Shard: shard, Volume: query.Volume, BaseSnapshot: query.BaseSnapshot, Snapshot: query.Snapshot, After: after, IsMirror: query.IsMirror}
 	page, err := session.Call(ctx, c.Client, shard, wire.ListChangedKeys, request)
 	if errors.Is(err, errcode.FileDeleted) && shard > c.ShardCount() {
 		return nil, nil

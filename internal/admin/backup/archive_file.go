@@ -76,7 +76,7 @@ func (f *archiveFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (
 		if _, err := f.archive.input.ReadAt(sealed, inputOffset); err != nil {
 			return false, err
 		}
-		blocks := newFragmentRange(f.archive.volumeID, f.id[:], extent)
+		blocks := NewFragmentRange(f.archive.volumeID, f.id[:], extent)
 		blocks.KeyEpoch = extent.KeyEpoch
 		err := f.archive.keys.OpenBlocks(ctx, blocks, sealed, func(index uint64) []byte {
 			return plaintext[(index-extent.FirstBlock)*format.BlockSize:][:format.BlockSize]

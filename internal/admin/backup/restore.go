@@ -25,7 +25,7 @@ import (
 
 const (
 	// putConcurrency is the number of a window's extents that are in flight.
-	putConcurrency = 8
+	putConcurrency = 32
 	// orphanTimeout bounds the wait for the end of an earlier attempt's session and the removal of its fragments.
 	orphanTimeout = 5 * time.Minute
 )
@@ -149,7 +149,7 @@ func (r *importer) settleWindow(ctx context.Context, window *wire.BackupWindow) 
 		if len(reply.GetExtents()) > 0 || err != nil && !errors.Is(err, errcode.FileDeleted) {
 			return err == nil, err
 		}
-		request := &wire.GetRequest{Ranges: []*wire.FragmentRange{newFragmentRange(r.id.Volume, window.File, remaining[0])}}
+		request := &wire.GetRequest{Ranges: []*wire.FragmentRange{NewFragmentRange(r.id.Volume, window.File, remaining[0])}}
 		if err := r.client.Storage().ProbeBlocks(ctx, request); errors.Is(err, errcode.DataMissing) {
 			remaining = remaining[1:]
 		} else if !backoff.Wait(ctx) {
@@ -179,7 +179,7 @@ func (r *importer) replaceLostExtents(ctx context.Context, window *wire.BackupWi
 		size := int(extent.BlockCount) * format.SealedBlockSize
 		part := &wire.BackupWindow{File: window.File, State: window.State, Extents: []*wire.Extent{extent}, SealedBlocks: sealedBlocks[:size]}
 		sealedBlocks = sealedBlocks[size:]
-		lastBlock := newFragmentRange(r.id.Volume, window.File, extent)
+		lastBlock := NewFragmentRange(r.id.Volume, window.File, extent)
 		lastBlock.FirstBlock, lastBlock.BlockCount = extent.FirstBlock+uint64(extent.BlockCount)-1, 1
 		for {
 			err := r.client.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{lastBlock}})
@@ -202,19 +202,11 @@ func (r *importer) attemptWindow(ctx context.Context, window *wire.BackupWindow)
 	}
 	shard := r.getShard(window)
 	_, err := r.client.RunOperationOnce(ctx, shard, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
-		for {
-			extents, err := r.putWindow(ctx, window, operation)
-			if err != nil {
-				return err
-			}
+		return StoreWindow(ctx, r.client, r.id.Volume, window, operation, func(extents []*wire.Extent) error {
 			request := &wire.RestoreWindowRequest{Id: r.id, Operation: operation, Window: &wire.BackupWindow{File: window.File, State: window.State, Extents: extents}}
-			if _, err := metaclient.Call(ctx, r.client.Meta(), shard, wire.RestoreWindow, request); !errors.Is(err, errcode.StalePlacement) {
-				return err
-			}
-			if _, err := r.client.Meta().RefreshCluster(ctx); err != nil {
-				return err
-			}
-		}
+			_, err := metaclient.Call(ctx, r.client.Meta(), shard, wire.RestoreWindow, request)
+			return err
+		})
 	})
 	if err != nil {
 		return fmt.Errorf("restore file %x from block %d: %w", window.File, window.Extents[0].FirstBlock, err)
@@ -222,16 +214,32 @@ func (r *importer) attemptWindow(ctx context.Context, window *wire.BackupWindow)
 	return nil
 }
 
+// StoreWindow puts a window's blocks and calls commit with its extents, again if that fails with StalePlacement.
+func StoreWindow(ctx context.Context, c *client.Client, volume uint64, window *wire.BackupWindow, operation *wire.OperationID, commit func([]*wire.Extent) error) error {
+	for {
+		extents, err := putWindow(ctx, c, volume, window, operation)
+		if err != nil {
+			return err
+		}
+		if err := commit(extents); !errors.Is(err, errcode.StalePlacement) {
+			return err
+		}
+		if _, err := c.RefreshCluster(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 // putWindow makes a window's blocks durable, and returns its extents with their placement epochs.
-func (r *importer) putWindow(ctx context.Context, window *wire.BackupWindow, operation *wire.OperationID) ([]*wire.Extent, error) {
+func putWindow(ctx context.Context, c *client.Client, volume uint64, window *wire.BackupWindow, operation *wire.OperationID) ([]*wire.Extent, error) {
 	extents := make([]*wire.Extent, len(window.Extents))
 	for index, exported := range window.Extents {
 		extents[index] = &wire.Extent{FirstBlock: exported.FirstBlock, BlockCount: exported.BlockCount, WriteId: exported.WriteId, KeyEpoch: exported.KeyEpoch}
 	}
-	upload := replica.NewUpload(&wire.CommitRequest{Volume: r.id.Volume, File: window.File, Operation: operation, Extents: extents, SealedBlocks: window.SealedBlocks})
+	upload := replica.NewUpload(&wire.CommitRequest{Volume: volume, File: window.File, Operation: operation, Extents: extents, SealedBlocks: window.SealedBlocks})
 	err := session.RunWithConcurrency(ctx, putConcurrency, upload.Puts, func(ctx context.Context, put *wire.PutRequest) error {
-		return r.client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(put.Range.BlockCount)}, func(ctx context.Context) error {
-			_, err := r.client.Storage().Put(ctx, put)
+		return c.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(put.Range.BlockCount)}, func(ctx context.Context) error {
+			_, err := c.Storage().Put(ctx, put)
 			return err
 		})
 	})

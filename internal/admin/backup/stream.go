@@ -243,6 +243,7 @@ func countBlocks(window *wire.BackupWindow) (count uint64) {
 	return count
 }
 
-func newFragmentRange(volume uint64, file []byte, extent *wire.Extent) *wire.FragmentRange {
+// NewFragmentRange names the blocks of an extent within one window.
+func NewFragmentRange(volume uint64, file []byte, extent *wire.Extent) *wire.FragmentRange {
 	return &wire.FragmentRange{Volume: volume, File: file, WriteId: extent.WriteId, FirstBlock: extent.FirstBlock, BlockCount: extent.BlockCount}
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -58,16 +59,17 @@ func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
 	return windows
 }
 
-func (b *exporter) fetchWindow(ctx context.Context, window *wire.BackupWindow) error {
+// FetchWindow sets the sealed blocks of window.
+func FetchWindow(ctx context.Context, c *client.Client, volume uint64, window *wire.BackupWindow) error {
 	request, blockCount := &wire.GetRequest{}, 0
 	for _, extent := range window.Extents {
-		request.Ranges = append(request.Ranges, newFragmentRange(b.volume, window.File, extent))
+		request.Ranges = append(request.Ranges, NewFragmentRange(volume, window.File, extent))
 		blockCount += int(extent.BlockCount)
 	}
-	return b.client.RunWithTimeout(ctx, func(ctx context.Context) error {
-		return b.client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: blockCount}, func(ctx context.Context) error {
+	return c.RunWithTimeout(ctx, func(ctx context.Context) error {
+		return c.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Download, BlockCount: blockCount}, func(ctx context.Context) error {
 			// Without keys, the storage server's checksum is the only check.
-			return b.client.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
+			return c.Storage().Get(ctx, request, func(sealedBlocks []byte) error {
 				window.SealedBlocks = sealedBlocks
 				return nil
 			})

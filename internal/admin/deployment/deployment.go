@@ -50,6 +50,8 @@ const (
 type Plan struct {
 	Meta, Storage []NodePlan
 	Layout        Layout
+	// PrimaryDirectory, unless it is empty, is a deployment whose authority and administrator the new one shares, as its standby.
+	PrimaryDirectory string
 }
 
 // NodePlan describes one server.
@@ -148,7 +150,7 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 			return nil, errcode.New(errcode.Exists, "%s; a new cluster needs a directory without it", filepath.Join(directory, name))
 		}
 	}
-	authority, err := pki.NewAuthority()
+	authority, keys, err := loadOrganization(plan.PrimaryDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +189,7 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 		}
 		servers = append(servers, server)
 	}
-	return servers, createAdministrator(directory, authority, members)
+	return servers, createAdministrator(directory, authority, keys, members)
 }
 
 // AddStorage writes the directory of another storage server, modelled on the last one.
@@ -315,13 +317,14 @@ func createNode(directory string, authority *pki.Authority, server process.Confi
 	return process.LoadConfig(path)
 }
 
-func createAdministrator(directory string, authority *pki.Authority, members []process.Member) (err error) {
+// createAdministrator creates the keys of a new organization if keys is nil.
+func createAdministrator(directory string, authority *pki.Authority, keys *config.Keys, members []process.Member) (err error) {
 	keyDirectory := filepath.Join(directory, administratorName)
 	if err := issueCredentials(authority, rpc.Peer{Role: rpc.RoleClient, Name: administratorName}, keyDirectory); err != nil {
 		return err
 	}
 	file := config.File{Volume: config.DefaultVolume, TLS: getTLSPaths(keyDirectory)}
-	if file.Keys, err = config.CreateKeys(keyDirectory); err != nil {
+	if file.Keys, err = createOrCopyKeys(keyDirectory, keys); err != nil {
 		return err
 	}
 	file.Keys.HeadDirectory = filepath.Join(keyDirectory, "keyring-heads")

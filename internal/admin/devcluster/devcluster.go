@@ -44,6 +44,8 @@ type Options struct {
 	MetaCount, StorageCount int
 	// Layout applies to a new cluster.
 	Layout deployment.Layout
+	// PrimaryDirectory makes a new cluster one that can be the standby of that one. It gets no volume.
+	PrimaryDirectory string
 	// Attached makes the nodes exit when this process does.
 	Attached bool
 	// Environment holds NAME=value pairs that the nodes get in addition to this process's.
@@ -62,14 +64,17 @@ type Node struct {
 
 type state struct {
 	Nodes []Node `json:"nodes"`
+	// IsStandby says that the cluster was created as one.
+	IsStandby bool `json:"standby,omitempty"`
 }
 
 // Cluster controls the nodes in a directory. It is safe for concurrent use.
 type Cluster struct {
 	options Options
 
-	mutex sync.Mutex
-	nodes []Node
+	mutex     sync.Mutex
+	nodes     []Node
+	isStandby bool
 }
 
 func newCluster(options Options) (*Cluster, error) {
@@ -139,10 +144,11 @@ func (c *Cluster) create(ports *portReservations) error {
 	for pair := range slices.Chunk(addresses, 2) {
 		plans = append(plans, deployment.NodePlan{Address: pair[0], ProfileAddress: pair[1]})
 	}
-	servers, err := deployment.Create(c.options.Directory, deployment.Plan{Meta: plans[:metaCount], Storage: plans[metaCount:], Layout: c.options.Layout})
+	servers, err := deployment.Create(c.options.Directory, deployment.Plan{Meta: plans[:metaCount], Storage: plans[metaCount:], Layout: c.options.Layout, PrimaryDirectory: c.options.PrimaryDirectory})
 	if err != nil {
 		return err
 	}
+	c.isStandby = c.options.PrimaryDirectory != ""
 	for _, server := range servers {
 		if server.Role == process.RoleMeta {
 			if err := server.InitializeMeta(); err != nil {
@@ -269,7 +275,7 @@ func (c *Cluster) load() error {
 	for index := range stored.Nodes { // The directory may have been moved.
 		stored.Nodes[index].DataDirectory = c.getNodePath(stored.Nodes[index].ID, deployment.DataDirectoryName)
 	}
-	c.nodes = stored.Nodes
+	c.nodes, c.isStandby = stored.Nodes, stored.IsStandby
 	return nil
 }
 
@@ -296,7 +302,7 @@ func (c *Cluster) update(change func() error) error {
 		if len(c.nodes) == 0 {
 			return changeErr
 		}
-		text, err := json.MarshalIndent(state{c.nodes}, "", "  ")
+		text, err := json.MarshalIndent(state{c.nodes, c.isStandby}, "", "  ")
 		if err == nil {
 			err = maybe.WriteFile(filepath.Join(c.options.Directory, stateFileName), append(text, '\n'), 0o644)
 		}

@@ -18,10 +18,12 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/process"
 )
@@ -180,13 +182,28 @@ func (c *Cluster) waitUntilRegistered(ctx context.Context, id string) error {
 	}
 }
 
-// probeWrite creates the default volume if needed, and writes a file that has no name.
+// waitUntilAssigned returns once the placement groups have servers.
+func waitUntilAssigned(ctx context.Context, connection *client.Client) error {
+	for ; ; time.Sleep(pollInterval) {
+		if cluster, err := connection.RefreshCluster(ctx); err != nil || placement.IsAssigned(cluster.Placement) {
+			return err
+		}
+	}
+}
+
+// probeWrite creates the default volume if needed, and writes a file that has no name. It does neither in a cluster that is or was a standby, or is fenced.
 func (c *Cluster) probeWrite(ctx context.Context) error {
 	connection, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	c.mutex.Lock()
+	isStandby := c.isStandby
+	c.mutex.Unlock()
+	if site, err := mirror.GetSite(ctx, connection); isStandby || err == nil && (site.Role != wire.Site_PRIMARY || site.Epoch > 0) {
+		return waitUntilAssigned(ctx, connection)
+	}
 	volume, err := connection.OpenVolume(ctx, config.DefaultVolume)
 	if errors.Is(err, errcode.NotFound) {
 		if err = connection.CreateVolume(ctx, config.DefaultVolume); err == nil {

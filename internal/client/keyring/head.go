@@ -18,6 +18,7 @@ import (
 )
 
 // headFormat is the content of a head file: format version, record count and hash of the last record.
+// The line of appendAuthority can follow.
 const headFormat = "%d %d %x\n"
 
 func getHeadPath(directory string, volume uint64) string {
@@ -41,12 +42,19 @@ func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error
 	})
 }
 
-// advanceHead checks that the verified chain of volume contains the head stored in directory, and
-// stores its last record as the new head.
-func advanceHead(directory string, volume *wire.Volume) error {
-	path, count := getHeadPath(directory, volume.Id), len(volume.Keyring)
-	head := fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(volume.Keyring[count-1]))
-	return advanceFile(path, head, func() (bool, error) { return checkHead(path, volume) })
+// advanceHead checks that the verified chain contains the stored head or supersedes it, and stores its last record as the new head.
+func (k *Keyring) advanceHead(trust Trust) error {
+	path, count := getHeadPath(trust.HeadDirectory, k.volume.Id), len(k.volume.Keyring)
+	head := k.appendAuthority(fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(k.volume.Keyring[count-1])))
+	return advanceFile(path, head, func() (bool, error) {
+		stored, _ := os.ReadFile(path) // checkHead reports an error.
+		isCurrent, err := checkHead(path, k.volume)
+		if errors.Is(err, errcode.Corrupt) && k.supersedesHead(stored, trust.Promotion) {
+			return false, nil
+		}
+		// A head that an invitation or an earlier release has written has only its first line.
+		return isCurrent && bytes.Count(stored, []byte("\n")) > 1, err
+	})
 }
 
 // advanceFile stores content at path, unless check fails or reports that the file is current. Processes

@@ -57,6 +57,8 @@ type Trust struct {
 	// HeadDirectory stores the newest verified record hash of each volume, and the latest volume of each
 	// name. If it is empty, as for a simulated client without a disk, rollback is not detected.
 	HeadDirectory string
+	// Promotion is set only for the command by which a user accepts one.
+	Promotion Promotion
 }
 
 // NewOrganization returns a random recovery identity, which belongs offline, and a random
@@ -121,6 +123,8 @@ type Keyring struct {
 	grantGroup *Keyring
 	// intactEpoch is 0 unless the keyring is from OpenForRepair. The keys of later epochs are unknown.
 	intactEpoch uint32
+	// siteEpoch goes into the next record that an administrator signs.
+	siteEpoch uint32
 }
 
 // Open verifies that volume, as a server returned it, is the volume called name, and decrypts its keys.
@@ -130,7 +134,7 @@ func Open(name string, volume *wire.Volume, identity *Identity, trust Trust) (*K
 
 // OpenThroughGroup is Open for a grant that is wrapped to group, unless that is nil.
 func OpenThroughGroup(name string, volume *wire.Volume, identity *Identity, trust Trust, group *Keyring) (*Keyring, error) {
-	k := &Keyring{volume: volume, identity: identity, root: trust.Root, grantGroup: group}
+	k := &Keyring{volume: volume, identity: identity, root: trust.Root, grantGroup: group, siteEpoch: trust.Promotion.SiteEpoch}
 	if err := k.open(name, trust); err != nil {
 		return nil, fmt.Errorf("volume %q: %w", name, err)
 	}
@@ -157,7 +161,7 @@ func (k *Keyring) storeHead(trust Trust) error {
 	if err := trust.bindName(k.volume.Name, binding{k.volume.Id, k.records[0].CreationUnixNanoseconds}); err != nil || trust.HeadDirectory == "" {
 		return err
 	}
-	return advanceHead(trust.HeadDirectory, k.volume)
+	return k.advanceHead(trust)
 }
 
 func (k *Keyring) openGrant() error {

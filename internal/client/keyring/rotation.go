@@ -90,7 +90,7 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 	}
 
 	record := k.newNextRecord(rotation, remaining)
-	record.Delegations, record.DeniedNames = delegations, k.GetNextDeniedNames(rotation)
+	record.Delegations, record.DeniedNames, record.SiteEpoch = delegations, k.GetNextDeniedNames(rotation), k.siteEpoch
 	// This also removes an administrator that a server has hidden from the list.
 	for _, key := range slices.Sorted(maps.Keys(removed)) {
 		record.RemovedAdministrators = append(record.RemovedAdministrators, []byte(key))

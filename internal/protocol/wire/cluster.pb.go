@@ -1216,8 +1216,10 @@ type ClusterCommand struct {
 	RecordAdministrator string `protobuf:"bytes,90,opt,name=record_administrator,json=recordAdministrator,proto3" json:"record_administrator,omitempty"`
 	// Needs feature level 3.
 	RecordTrashAudit *AuditEntry `protobuf:"bytes,100,opt,name=record_trash_audit,json=recordTrashAudit,proto3" json:"record_trash_audit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Needs feature level 3.
+	Site          *SiteCommand `protobuf:"bytes,110,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterCommand) Reset() {
@@ -1372,6 +1374,13 @@ func (x *ClusterCommand) GetRecordAdministrator() string {
 func (x *ClusterCommand) GetRecordTrashAudit() *AuditEntry {
 	if x != nil {
 		return x.RecordTrashAudit
+	}
+	return nil
+}
+
+func (x *ClusterCommand) GetSite() *SiteCommand {
+	if x != nil {
+		return x.Site
 	}
 	return nil
 }
@@ -1655,7 +1664,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\fpeople.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\xcb\x02\n" +
+	"\rcluster.proto\x12\ablindfs\x1a\vaudit.proto\x1a\vquota.proto\x1a\rkeyring.proto\x1a\rmembers.proto\x1a\fmirror.proto\x1a\fpeople.proto\x1a\x0erecovery.proto\x1a\x0esnapshot.proto\"\xcb\x02\n" +
 	"\vClusterInfo\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12%\n" +
@@ -1764,7 +1773,7 @@ const file_cluster_proto_rawDesc = "" +
 	"afterEpoch\x12'\n" +
 	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x120\n" +
 	"\x14retained_grant_epoch\x18[ \x01(\rR\x12retainedGrantEpoch\x12+\n" +
-	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\xd8\a\n" +
+	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\x82\b\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
@@ -1784,7 +1793,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12.\n" +
 	"\x13record_service_time\x18G \x01(\bR\x11recordServiceTime\x121\n" +
 	"\x14record_administrator\x18Z \x01(\tR\x13recordAdministrator\x12A\n" +
-	"\x12record_trash_audit\x18d \x01(\v2\x13.blindfs.AuditEntryR\x10recordTrashAuditB\x0f\n" +
+	"\x12record_trash_audit\x18d \x01(\v2\x13.blindfs.AuditEntryR\x10recordTrashAudit\x12(\n" +
+	"\x04site\x18n \x01(\v2\x14.blindfs.SiteCommandR\x04siteB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
 	"\aseconds\x18\x01 \x03(\rR\aseconds\"\xb3\x01\n" +
@@ -1839,6 +1849,7 @@ var file_cluster_proto_goTypes = []any{
 	(*SnapshotCommand)(nil),              // 26: blindfs.SnapshotCommand
 	(*ShardRecovery)(nil),                // 27: blindfs.ShardRecovery
 	(*AuditEntry)(nil),                   // 28: blindfs.AuditEntry
+	(*SiteCommand)(nil),                  // 29: blindfs.SiteCommand
 }
 var file_cluster_proto_depIdxs = []int32{
 	3,  // 0: blindfs.ClusterInfo.placement:type_name -> blindfs.PlacementMap
@@ -1863,13 +1874,14 @@ var file_cluster_proto_depIdxs = []int32{
 	26, // 19: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
 	27, // 20: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
 	28, // 21: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
-	19, // 22: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	7,  // 23: blindfs.RenewSessionsResponse.Result.session:type_name -> blindfs.Session
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 22: blindfs.ClusterCommand.site:type_name -> blindfs.SiteCommand
+	19, // 23: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	7,  // 24: blindfs.RenewSessionsResponse.Result.session:type_name -> blindfs.Session
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -1881,6 +1893,7 @@ func file_cluster_proto_init() {
 	file_quota_proto_init()
 	file_keyring_proto_init()
 	file_members_proto_init()
+	file_mirror_proto_init()
 	file_people_proto_init()
 	file_recovery_proto_init()
 	file_snapshot_proto_init()

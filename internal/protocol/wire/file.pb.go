@@ -457,8 +457,10 @@ type LookupRequest struct {
 	Snapshot uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// From feature level 2 on: also reads contents that lack Inode.min_contents.
 	AllowIncomplete bool `protobuf:"varint,70,opt,name=allow_incomplete,json=allowIncomplete,proto3" json:"allow_incomplete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From feature level 3 on, for administrators of the cluster: also reads a standby or a deleted volume.
+	IsMirror      bool `protobuf:"varint,100,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -550,6 +552,13 @@ func (x *LookupRequest) GetSnapshot() uint64 {
 func (x *LookupRequest) GetAllowIncomplete() bool {
 	if x != nil {
 		return x.AllowIncomplete
+	}
+	return false
+}
+
+func (x *LookupRequest) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
 	}
 	return false
 }
@@ -2158,7 +2167,7 @@ const file_file_proto_rawDesc = "" +
 	"\fBlockVersion\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xcb\x02\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xe8\x02\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
@@ -2169,7 +2178,8 @@ const file_file_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\x0e2\x12.blindfs.RelayModeR\x05relay\x12-\n" +
 	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12)\n" +
-	"\x10allow_incomplete\x18F \x01(\bR\x0fallowIncomplete\"B\n" +
+	"\x10allow_incomplete\x18F \x01(\bR\x0fallowIncomplete\x12\x1b\n" +
+	"\tis_mirror\x18d \x01(\bR\bisMirror\"B\n" +
 	"\vSealedBlock\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x12\n" +

@@ -114,8 +114,10 @@ type KeyringRecord struct {
 	// In a group's record, derived from its epoch key: the HPKE public key, and the signer of a renewal that follows.
 	GroupPublicKey  []byte `protobuf:"bytes,19,opt,name=group_public_key,json=groupPublicKey,proto3" json:"group_public_key,omitempty"`
 	GroupRenewalKey []byte `protobuf:"bytes,20,opt,name=group_renewal_key,json=groupRenewalKey,proto3" json:"group_renewal_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unless it is 0, the signer has accepted that the promotion of a standby in this site epoch may have lost later records.
+	SiteEpoch     uint32 `protobuf:"varint,30,opt,name=site_epoch,json=siteEpoch,proto3" json:"site_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyringRecord) Reset() {
@@ -286,6 +288,13 @@ func (x *KeyringRecord) GetGroupRenewalKey() []byte {
 		return x.GroupRenewalKey
 	}
 	return nil
+}
+
+func (x *KeyringRecord) GetSiteEpoch() uint32 {
+	if x != nil {
+		return x.SiteEpoch
+	}
+	return 0
 }
 
 // GroupHead is the newest record of a group that the author of a volume's record has seen. Epoch 0 means none.
@@ -710,7 +719,7 @@ var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\x88\x06\n" +
+	"\rkeyring.proto\x12\ablindfs\"\xa7\x06\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -737,7 +746,9 @@ const file_keyring_proto_rawDesc = "" +
 	"groupHeads\x12!\n" +
 	"\fdenied_names\x18\x12 \x03(\tR\vdeniedNames\x12(\n" +
 	"\x10group_public_key\x18\x13 \x01(\fR\x0egroupPublicKey\x12*\n" +
-	"\x11group_renewal_key\x18\x14 \x01(\fR\x0fgroupRenewalKey\"R\n" +
+	"\x11group_renewal_key\x18\x14 \x01(\fR\x0fgroupRenewalKey\x12\x1d\n" +
+	"\n" +
+	"site_epoch\x18\x1e \x01(\rR\tsiteEpoch\"R\n" +
 	"\tGroupHead\x12\x1b\n" +
 	"\tgroup_key\x18\x01 \x01(\fR\bgroupKey\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +

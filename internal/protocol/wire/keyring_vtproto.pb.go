@@ -50,6 +50,13 @@ func (m *KeyringRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiteEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.GroupRenewalKey) > 0 {
 		i -= len(m.GroupRenewalKey)
 		copy(dAtA[i:], m.GroupRenewalKey)
@@ -647,6 +654,9 @@ func (m *KeyringRecord) SizeVT() (n int) {
 	l = len(m.GroupRenewalKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SiteEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1371,6 +1381,25 @@ func (m *KeyringRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GroupRenewalKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteEpoch", wireType)
+			}
+			m.SiteEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1346,7 +1346,8 @@ type ReadAccessResponse struct {
 	// The owners of the live sessions whose IDs are near the request's. Their clients probably follow.
 	NearbySessionOwners map[uint64]string `protobuf:"bytes,8,rep,name=nearby_session_owners,json=nearbySessionOwners,proto3" json:"nearby_session_owners,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Replaces role while the volume is deleted and not yet purged.
-	RoleInDeletedVolume Role `protobuf:"varint,90,opt,name=role_in_deleted_volume,json=roleInDeletedVolume,proto3,enum=blindfs.Role" json:"role_in_deleted_volume,omitempty"`
+	RoleInDeletedVolume Role      `protobuf:"varint,90,opt,name=role_in_deleted_volume,json=roleInDeletedVolume,proto3,enum=blindfs.Role" json:"role_in_deleted_volume,omitempty"`
+	SiteRole            Site_Role `protobuf:"varint,100,opt,name=site_role,json=siteRole,proto3,enum=blindfs.Site_Role" json:"site_role,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1442,6 +1443,13 @@ func (x *ReadAccessResponse) GetRoleInDeletedVolume() Role {
 		return x.RoleInDeletedVolume
 	}
 	return Role_NONE
+}
+
+func (x *ReadAccessResponse) GetSiteRole() Site_Role {
+	if x != nil {
+		return x.SiteRole
+	}
+	return Site_PRIMARY
 }
 
 // MemberCommand is a Raft command of the cluster group. Exactly one field is set.
@@ -1896,7 +1904,7 @@ var File_members_proto protoreflect.FileDescriptor
 
 const file_members_proto_rawDesc = "" +
 	"\n" +
-	"\rmembers.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\fpeople.proto\"{\n" +
+	"\rmembers.proto\x12\ablindfs\x1a\rkeyring.proto\x1a\fmirror.proto\x1a\fpeople.proto\"{\n" +
 	"\n" +
 	"Invitation\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
@@ -2001,7 +2009,7 @@ const file_members_proto_rawDesc = "" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\x94\x04\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xc5\x04\n" +
 	"\x12ReadAccessResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2011,7 +2019,8 @@ const file_members_proto_rawDesc = "" +
 	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\x12(\n" +
 	"\rsession_owner\x18\a \x01(\tH\x00R\fsessionOwner\x88\x01\x01\x12h\n" +
 	"\x15nearby_session_owners\x18\b \x03(\v24.blindfs.ReadAccessResponse.NearbySessionOwnersEntryR\x13nearbySessionOwners\x12B\n" +
-	"\x16role_in_deleted_volume\x18Z \x01(\x0e2\r.blindfs.RoleR\x13roleInDeletedVolume\x1aF\n" +
+	"\x16role_in_deleted_volume\x18Z \x01(\x0e2\r.blindfs.RoleR\x13roleInDeletedVolume\x12/\n" +
+	"\tsite_role\x18d \x01(\x0e2\x12.blindfs.Site.RoleR\bsiteRole\x1aF\n" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
@@ -2095,11 +2104,12 @@ var file_members_proto_goTypes = []any{
 	nil,                                 // 27: blindfs.ReadAccessResponse.NearbySessionOwnersEntry
 	(*Member)(nil),                      // 28: blindfs.Member
 	(Role)(0),                           // 29: blindfs.Role
-	(*DisableDevicesRequest)(nil),       // 30: blindfs.DisableDevicesRequest
-	(*EnrolDeviceRequest)(nil),          // 31: blindfs.EnrolDeviceRequest
-	(*AddGrantsRequest)(nil),            // 32: blindfs.AddGrantsRequest
-	(*SetCreatorGrantRequest)(nil),      // 33: blindfs.SetCreatorGrantRequest
-	(*PeoplePage)(nil),                  // 34: blindfs.PeoplePage
+	(Site_Role)(0),                      // 30: blindfs.Site.Role
+	(*DisableDevicesRequest)(nil),       // 31: blindfs.DisableDevicesRequest
+	(*EnrolDeviceRequest)(nil),          // 32: blindfs.EnrolDeviceRequest
+	(*AddGrantsRequest)(nil),            // 33: blindfs.AddGrantsRequest
+	(*SetCreatorGrantRequest)(nil),      // 34: blindfs.SetCreatorGrantRequest
+	(*PeoplePage)(nil),                  // 35: blindfs.PeoplePage
 }
 var file_members_proto_depIdxs = []int32{
 	1,  // 0: blindfs.Invitation.device:type_name -> blindfs.Device
@@ -2112,27 +2122,28 @@ var file_members_proto_depIdxs = []int32{
 	29, // 7: blindfs.ReadAccessResponse.role:type_name -> blindfs.Role
 	27, // 8: blindfs.ReadAccessResponse.nearby_session_owners:type_name -> blindfs.ReadAccessResponse.NearbySessionOwnersEntry
 	29, // 9: blindfs.ReadAccessResponse.role_in_deleted_volume:type_name -> blindfs.Role
-	0,  // 10: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
-	2,  // 11: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
-	4,  // 12: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
-	6,  // 13: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
-	9,  // 14: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
-	10, // 15: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
-	11, // 16: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
-	12, // 17: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
-	18, // 18: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
-	30, // 19: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
-	0,  // 20: blindfs.MemberCommand.invite_person:type_name -> blindfs.Invitation
-	31, // 21: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
-	32, // 22: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
-	33, // 23: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
-	34, // 24: blindfs.MemberCommand.restore_people:type_name -> blindfs.PeoplePage
-	18, // 25: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	30, // 10: blindfs.ReadAccessResponse.site_role:type_name -> blindfs.Site.Role
+	0,  // 11: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
+	2,  // 12: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
+	4,  // 13: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
+	6,  // 14: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
+	9,  // 15: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
+	10, // 16: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
+	11, // 17: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
+	12, // 18: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
+	18, // 19: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
+	31, // 20: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
+	0,  // 21: blindfs.MemberCommand.invite_person:type_name -> blindfs.Invitation
+	32, // 22: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
+	33, // 23: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
+	34, // 24: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
+	35, // 25: blindfs.MemberCommand.restore_people:type_name -> blindfs.PeoplePage
+	18, // 26: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }
@@ -2141,6 +2152,7 @@ func file_members_proto_init() {
 		return
 	}
 	file_keyring_proto_init()
+	file_mirror_proto_init()
 	file_people_proto_init()
 	file_members_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

@@ -1317,6 +1317,13 @@ func (m *ReadAccessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiteRole != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteRole))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RoleInDeletedVolume != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoleInDeletedVolume))
 		i--
@@ -2335,6 +2342,9 @@ func (m *ReadAccessResponse) SizeVT() (n int) {
 	}
 	if m.RoleInDeletedVolume != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoleInDeletedVolume))
+	}
+	if m.SiteRole != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteRole))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5728,6 +5738,25 @@ func (m *ReadAccessResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoleInDeletedVolume |= Role(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteRole", wireType)
+			}
+			m.SiteRole = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteRole |= Site_Role(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -166,8 +166,10 @@ type Inode struct {
 	ModifyTimeNs int64  `protobuf:"varint,14,opt,name=modify_time_ns,json=modifyTimeNs,proto3" json:"modify_time_ns,omitempty"`
 	// From feature level 3 on: the change index at which an entry was last added. Backups do not store it.
 	AdditionIndex uint64 `protobuf:"varint,84,opt,name=addition_index,json=additionIndex,proto3" json:"addition_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// ImportTarget.generation_base.
+	GenerationBase uint64 `protobuf:"varint,100,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -350,6 +352,13 @@ func (x *Inode) GetModifyTimeNs() int64 {
 func (x *Inode) GetAdditionIndex() uint64 {
 	if x != nil {
 		return x.AdditionIndex
+	}
+	return 0
+}
+
+func (x *Inode) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
 	}
 	return 0
 }
@@ -3110,7 +3119,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xe5\a\n" +
+	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8e\b\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3143,7 +3152,8 @@ const file_namespace_proto_rawDesc = "" +
 	"generation\x18\r \x01(\x04R\n" +
 	"generation\x12$\n" +
 	"\x0emodify_time_ns\x18\x0e \x01(\x03R\fmodifyTimeNs\x12%\n" +
-	"\x0eaddition_index\x18T \x01(\x04R\radditionIndex\"B\n" +
+	"\x0eaddition_index\x18T \x01(\x04R\radditionIndex\x12'\n" +
+	"\x0fgeneration_base\x18d \x01(\x04R\x0egenerationBase\"B\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04FILE\x10\x01\x12\r\n" +

@@ -50,6 +50,13 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GenerationBase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationBase))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TrashSnapshot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashSnapshot))
 		i--
@@ -2927,6 +2934,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.TrashSnapshot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashSnapshot))
 	}
+	if m.GenerationBase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationBase))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4483,6 +4493,25 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrashSnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationBase", wireType)
+			}
+			m.GenerationBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationBase |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

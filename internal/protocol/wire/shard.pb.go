@@ -53,10 +53,14 @@ type FileRecord struct {
 	// The highest ModeAnnouncement.attribute_version.
 	ModeVersion uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	// The newest TrashMark.
-	IsTrashed     bool   `protobuf:"varint,80,opt,name=is_trashed,json=isTrashed,proto3" json:"is_trashed,omitempty"`
-	TrashVersion  uint64 `protobuf:"varint,81,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTrashed    bool   `protobuf:"varint,80,opt,name=is_trashed,json=isTrashed,proto3" json:"is_trashed,omitempty"`
+	TrashVersion uint64 `protobuf:"varint,81,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
+	// ImportTarget.generation_base, until the next commit.
+	GenerationBase uint64 `protobuf:"varint,100,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
+	// An import has mapped a block version that a retained extent has too.
+	HasSharedVersions bool `protobuf:"varint,101,opt,name=has_shared_versions,json=hasSharedVersions,proto3" json:"has_shared_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -199,6 +203,20 @@ func (x *FileRecord) GetTrashVersion() uint64 {
 		return x.TrashVersion
 	}
 	return 0
+}
+
+func (x *FileRecord) GetGenerationBase() uint64 {
+	if x != nil {
+		return x.GenerationBase
+	}
+	return 0
+}
+
+func (x *FileRecord) GetHasSharedVersions() bool {
+	if x != nil {
+		return x.HasSharedVersions
+	}
+	return false
 }
 
 // GenerationRange includes both ends.
@@ -956,7 +974,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\x96\x05\n" +
+	"file.proto\"\xef\x05\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -978,7 +996,9 @@ const file_shard_proto_rawDesc = "" +
 	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\x12\x1d\n" +
 	"\n" +
 	"is_trashed\x18P \x01(\bR\tisTrashed\x12#\n" +
-	"\rtrash_version\x18Q \x01(\x04R\ftrashVersion\";\n" +
+	"\rtrash_version\x18Q \x01(\x04R\ftrashVersion\x12'\n" +
+	"\x0fgeneration_base\x18d \x01(\x04R\x0egenerationBase\x12.\n" +
+	"\x13has_shared_versions\x18e \x01(\bR\x11hasSharedVersions\";\n" +
 	"\x0fGenerationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +

@@ -48,6 +48,25 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasSharedVersions {
+		i--
+		if m.HasSharedVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GenerationBase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationBase))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TrashVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashVersion))
 		i--
@@ -935,6 +954,12 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.TrashVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashVersion))
 	}
+	if m.GenerationBase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationBase))
+	}
+	if m.HasSharedVersions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1586,6 +1611,45 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationBase", wireType)
+			}
+			m.GenerationBase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GenerationBase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSharedVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSharedVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,8 @@ const (
 	SnapshotStep_THAW SnapshotStep_Action = 3
 	// Removes the snapshot, and a batch of the versions that it keeps.
 	SnapshotStep_DROP SnapshotStep_Action = 4
+	// A CUT without a freeze, under an ID of the primary. It needs feature level 3.
+	SnapshotStep_CUT_STANDBY SnapshotStep_Action = 5
 )
 
 // Enum value maps for SnapshotStep_Action.
@@ -43,13 +45,15 @@ var (
 		2: "CUT",
 		3: "THAW",
 		4: "DROP",
+		5: "CUT_STANDBY",
 	}
 	SnapshotStep_Action_value = map[string]int32{
-		"PROBE":  0,
-		"FREEZE": 1,
-		"CUT":    2,
-		"THAW":   3,
-		"DROP":   4,
+		"PROBE":       0,
+		"FREEZE":      1,
+		"CUT":         2,
+		"THAW":        3,
+		"DROP":        4,
+		"CUT_STANDBY": 5,
 	}
 )
 
@@ -98,7 +102,9 @@ type SnapshotInfo struct {
 	// From feature level 2 on: the number of shards that took the snapshot. Later shards have none of its files.
 	ShardCount uint32 `protobuf:"varint,71,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// From feature level 3 on: the certificate name of the cluster's administrator or operator who created it by hand.
-	CreatedBy     string `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
+	CreatedBy string `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
+	// From feature level 3 on: it keeps changes that a promotion has lost, and no mirror copies it.
+	IsLocal       bool `protobuf:"varint,72,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +200,13 @@ func (x *SnapshotInfo) GetCreatedBy() string {
 		return x.CreatedBy
 	}
 	return ""
+}
+
+func (x *SnapshotInfo) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
 }
 
 // LegalHold keeps a snapshot and its volume from being deleted.
@@ -771,7 +784,9 @@ type ListChangedKeysRequest struct {
 	// A later snapshot, or 0 for the live volume.
 	Snapshot uint64 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The file ID and name hash after which the page starts.
-	After         []byte `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	After []byte `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// As in LookupRequest. With a base_snapshot of 0, the volume's shard then lists all inodes and entries.
+	IsMirror      bool `protobuf:"varint,6,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +854,13 @@ func (x *ListChangedKeysRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *ListChangedKeysRequest) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
+	}
+	return false
 }
 
 type ListChangedKeysResponse struct {
@@ -1027,7 +1049,9 @@ type PendingSnapshot struct {
 	// It will never be published, and the shards must drop it.
 	Discarded bool `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	// That of the CreateSnapshotRequest.
-	Session       uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"varint,4,opt,name=session,proto3" json:"session,omitempty"`
+	// From feature level 3 on: the volume may be deleted. Without a name, the snapshot is hidden, and MirroredVolume retains it.
+	IsMirror      bool `protobuf:"varint,5,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1112,13 @@ func (x *PendingSnapshot) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *PendingSnapshot) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
+	}
+	return false
 }
 
 // SnapshotCommand is a command of the cluster group.
@@ -1512,7 +1543,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\x9c\x02\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xb7\x02\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1524,7 +1555,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\vshard_count\x18G \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
-	"created_by\x18P \x01(\tR\tcreatedBy\"\x9d\x02\n" +
+	"created_by\x18P \x01(\tR\tcreatedBy\x12\x19\n" +
+	"\bis_local\x18H \x01(\bR\aisLocal\"\x9d\x02\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1566,13 +1598,14 @@ const file_snapshot_proto_rawDesc = "" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.blindfs.SnapshotInfoR\tsnapshots\x127\n" +
 	"\tschedules\x18\x02 \x03(\v2\x19.blindfs.SnapshotScheduleR\tschedules\x12'\n" +
-	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"\x9d\x01\n" +
+	"\x0fretained_blocks\x18\x03 \x01(\x04R\x0eretainedBlocks\"\xba\x01\n" +
 	"\x16ListChangedKeysRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12#\n" +
 	"\rbase_snapshot\x18\x03 \x01(\x04R\fbaseSnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\fR\x05after\"B\n" +
+	"\x05after\x18\x05 \x01(\fR\x05after\x12\x1b\n" +
+	"\tis_mirror\x18\x06 \x01(\bR\bisMirror\"B\n" +
 	"\x17ListChangedKeysResponse\x12'\n" +
 	"\x04keys\x18\x01 \x03(\v2\x13.blindfs.ChangedKeyR\x04keys\"h\n" +
 	"\n" +
@@ -1585,12 +1618,13 @@ const file_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"purge_time\x18\x02 \x01(\x03R\tpurgeTime\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12!\n" +
-	"\fdevice_proof\x18\x04 \x01(\fR\vdeviceProof\"\x8c\x01\n" +
+	"\fdevice_proof\x18\x04 \x01(\fR\vdeviceProof\"\xa9\x01\n" +
 	"\x0fPendingSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\x04info\x18\x02 \x01(\v2\x15.blindfs.SnapshotInfoR\x04info\x12\x1c\n" +
 	"\tdiscarded\x18\x03 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xb2\x05\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\x12\x1b\n" +
+	"\tis_mirror\x18\x05 \x01(\bR\bisMirror\"\xb2\x05\n" +
 	"\x0fSnapshotCommand\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.blindfs.PendingSnapshotH\x00R\x05begin\x12\x1a\n" +
 	"\apublish\x18\x02 \x01(\x04H\x00R\apublish\x12\x1a\n" +
@@ -1606,19 +1640,20 @@ const file_snapshot_proto_rawDesc = "" +
 	"\rrecord_backup\x18o \x01(\v2\x18.blindfs.CompletedBackupH\x00R\frecordBackup\x12$\n" +
 	"\x0efreeze_time_ns\x18F \x01(\x03R\ffreezeTimeNs\x12$\n" +
 	"\x0eis_by_operator\x18P \x01(\bR\fisByOperatorB\t\n" +
-	"\acommand\"\xc0\x01\n" +
+	"\acommand\"\xd1\x01\n" +
 	"\fSnapshotStep\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x124\n" +
-	"\x06action\x18\x04 \x01(\x0e2\x1c.blindfs.SnapshotStep.ActionR\x06action\"<\n" +
+	"\x06action\x18\x04 \x01(\x0e2\x1c.blindfs.SnapshotStep.ActionR\x06action\"M\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\n" +
 	"\n" +
 	"\x06FREEZE\x10\x01\x12\a\n" +
 	"\x03CUT\x10\x02\x12\b\n" +
 	"\x04THAW\x10\x03\x12\b\n" +
-	"\x04DROP\x10\x04\"*\n" +
+	"\x04DROP\x10\x04\x12\x0f\n" +
+	"\vCUT_STANDBY\x10\x05\"*\n" +
 	"\x14SnapshotStepResponse\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\"=\n" +
 	"\x0fCompletedBackup\x12\x16\n" +

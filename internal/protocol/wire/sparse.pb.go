@@ -24,10 +24,12 @@ const (
 // SkipHoleRequest searches a file's map from first_block on, in a time that does not depend on the
 // length of its holes.
 type SkipHoleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	FirstBlock    uint64                 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Volume     uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File       []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	FirstBlock uint64                 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	// As in LookupRequest.
+	IsMirror      bool `protobuf:"varint,4,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *SkipHoleRequest) GetFirstBlock() uint64 {
 	return 0
 }
 
+func (x *SkipHoleRequest) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
+	}
+	return false
+}
+
 type SkipHoleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks from first_block up to this one are holes in every generation that was pinned
@@ -133,12 +142,13 @@ var File_sparse_proto protoreflect.FileDescriptor
 
 const file_sparse_proto_rawDesc = "" +
 	"\n" +
-	"\fsparse.proto\x12\ablindfs\"^\n" +
+	"\fsparse.proto\x12\ablindfs\"{\n" +
 	"\x0fSkipHoleRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1f\n" +
 	"\vfirst_block\x18\x03 \x01(\x04R\n" +
-	"firstBlock\"1\n" +
+	"firstBlock\x12\x1b\n" +
+	"\tis_mirror\x18\x04 \x01(\bR\bisMirror\"1\n" +
 	"\x10SkipHoleResponse\x12\x1d\n" +
 	"\n" +
 	"next_block\x18\x01 \x01(\x04R\tnextBlockB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"

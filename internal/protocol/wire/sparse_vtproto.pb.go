@@ -49,6 +49,16 @@ func (m *SkipHoleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMirror {
+		i--
+		if m.IsMirror {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.FirstBlock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBlock))
 		i--
@@ -123,6 +133,9 @@ func (m *SkipHoleRequest) SizeVT() (n int) {
 	}
 	if m.FirstBlock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBlock))
+	}
+	if m.IsMirror {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -230,6 +243,26 @@ func (m *SkipHoleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMirror", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMirror = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,6 +62,8 @@ type Gate struct {
 	externalLeaseEnd atomic.Int64
 	version          atomic.Uint64
 	renewals         singleflight.Group
+	// siteRole is the wire.Site_Role of the newest current answer.
+	siteRole atomic.Int32
 
 	roles                 sync.Map // membership -> wire.Role
 	keyEpochs             sync.Map // volume ID -> uint32
@@ -236,6 +238,17 @@ func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.Rea
 	case r.FollowsVolumeCheck && !caller.IsMember:
 		r.Volume, r.AllowsDeletedVolume = 0, true
 	}
+	if role := wire.Site_Role(g.siteRole.Load()); role != wire.Site_PRIMARY {
+		if answer == nil && g.hasLeaseEnded() && r.Scope != ScopeAny {
+			return false, nil
+		}
+		if r.IsPut && role == wire.Site_STANDBY && !caller.IsMember { // The mirror puts blocks of any key epoch.
+			r = Requirement{Scope: ScopeCluster, Session: r.Session, AllowsEndedSession: true}
+		}
+		if err := checkSiteRole(role, caller, r); err != nil {
+			return true, err
+		}
+	}
 	if answer == nil {
 		var cached wire.ReadAccessResponse
 		var owner string
@@ -339,6 +352,7 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	if answer.Version != g.version.Load() {
 		return false
 	}
+	g.siteRole.Store(int32(answer.SiteRole))
 	if answer.Enrolled {
 		g.storeFact(&g.roles, membership{query.Principal, 0}, wire.Role_NONE)
 	}

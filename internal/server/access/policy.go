@@ -43,6 +43,10 @@ type Requirement struct {
 	// NewestKeyEpoch is the highest epoch of the request's ciphertext. A gate that does not know it reads its source, so
 	// that a metadata server has applied the start of an epoch before it proposes data under it.
 	NewestKeyEpoch uint32
+	// IsPut admits a cluster administrator to a standby.
+	IsPut bool
+	// IsForBackup admits a cluster administrator to a fenced cluster.
+	IsForBackup bool
 }
 
 // provenRequest is a request with a proof of the sender's device (see chain.SignDeviceProof). In ScopeVolume, that device
@@ -149,6 +153,20 @@ func listRules() []rule {
 		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
 			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
 		}),
+		newScopeRule(wire.GetSite, ScopeEnrolled),
+		newScopeRule(wire.ReadCatalog, ScopeCluster),
+		newScopeRule(wire.ListMirroredVolumes, ScopeCluster),
+		newScopeRule(wire.ListChangedVolumes, ScopeCluster),
+		newScopeRule(wire.ExportRecords, ScopeCluster),
+		newRule(wire.ChangeSite, func(r *wire.SiteCommand) Requirement {
+			return Requirement{Scope: ScopeCluster, Session: r.Session, AllowsEndedSession: true}
+		}),
+		newRule(wire.ImportRecords, func(r *wire.ImportRecordsRequest) Requirement {
+			return Requirement{Scope: ScopeCluster}.WithSession(r.Target.GetSession())
+		}),
+		newRule(wire.ImportWindow, func(r *wire.ImportWindowRequest) Requirement {
+			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
+		}),
 		newScopeRule(wire.RevokeAdministrator, ScopeCluster),
 		newScopeRule(wire.SetCreatorGrant, ScopeCluster),
 		newScopeRule(wire.ExportPeople, ScopeCluster),
@@ -190,14 +208,16 @@ func listRules() []rule {
 		}),
 
 		newRule(wire.Lookup, func(r *wire.LookupRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession())
+			return requireReader(r.Volume, r.Snapshot, r.IsMirror).WithSession(r.Pin.GetSession())
 		}),
-		newRoleRule(wire.SkipHole, reader),
+		newRule(wire.SkipHole, func(r *wire.SkipHoleRequest) Requirement { return requireReader(r.Volume, 0, r.IsMirror).allowBackup() }),
 		newRule(wire.AcquireReadLeases, func(r *wire.AcquireReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
 		newRule(wire.RenewReadLeases, func(r *wire.RenewReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
-		newRoleRule(wire.GetQuota, reader),
-		newRoleRule(wire.ListSnapshots, reader),
-		newRoleRule(wire.ListChangedKeys, reader),
+		newRule(wire.GetQuota, func(r *wire.Quota) Requirement { return RequireRole(reader, r.Volume).allowBackup() }),
+		newRule(wire.ListSnapshots, func(r *wire.ListSnapshotsRequest) Requirement { return RequireRole(reader, r.Volume).allowBackup() }),
+		newRule(wire.ListChangedKeys, func(r *wire.ListChangedKeysRequest) Requirement {
+			return requireReader(r.Volume, r.Snapshot, r.IsMirror || format.IsHiddenSnapshot(r.BaseSnapshot))
+		}),
 		newRoleRule(wire.ReadLocks, reader),
 		newRule(wire.UpdateLocks, func(r *wire.UpdateLocksRequest) Requirement {
 			role := reader
@@ -206,12 +226,14 @@ func listRules() []rule {
 			}
 			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
 		}),
-		newRoleRule(wire.GetInode, reader),
-		newRoleRule(wire.ResolveNames, reader),
-		newRoleRule(wire.ListNameEpochs, reader),
-		newRoleRule(wire.ListDirectory, reader),
+		newSnapshotRule(wire.GetInode),
+		newSnapshotRule(wire.ResolveNames),
+		newSnapshotRule(wire.ListNameEpochs),
+		newSnapshotRule(wire.ListDirectory),
 		newRule(wire.ListInodes, func(r *wire.ListInodesRequest) Requirement {
-			return Requirement{Scope: ScopeVolume, Role: reader, Volume: r.Volume, FollowsVolumeCheck: true}
+			requirement := requireReader(r.Volume, r.Snapshot, false)
+			requirement.FollowsVolumeCheck = true
+			return requirement
 		}),
 		newRule(wire.Get, getReadRequirement),
 		newRule(wire.ReportDamage, func(r *wire.ReportDamageRequest) Requirement {
@@ -262,7 +284,7 @@ func listRules() []rule {
 			if r.IsGroup && !r.IsRenewal && !r.IncludeGrants {
 				return Requirement{Scope: ScopeEnrolled} // The handler checks that it is a group.
 			}
-			return getEpochRequirement(r.Volume, r.IsRenewal)
+			return getEpochRequirement(r.Volume, r.IsRenewal).allowBackup()
 		}),
 		newRule(wire.StageGrants, func(r *wire.StageGrantsRequest) Requirement { return getEpochRequirement(r.Volume, r.IsRenewal) }),
 		newRule(wire.StartEpoch, func(r *wire.StartEpochRequest) Requirement {
@@ -306,7 +328,7 @@ func getReadRequirement(request *wire.GetRequest) Requirement {
 // its client finds that out at the commit.
 func getPutRequirement(request *wire.PutRequest) Requirement {
 	requirement := RequireRole(wire.Role_WRITER, request.Range.GetVolume()).WithSession(request.Operation.GetSession())
-	requirement.AllowsEndedSession = true
+	requirement.AllowsEndedSession, requirement.IsPut = true, true
 	return requirement.WithSealed(request.SealedBlocks)
 }
 

@@ -45,6 +45,8 @@ const (
 	kindAnnounceMode      commandKind = 0x36 // wire.ModeAnnouncement
 	kindMarkTrash         commandKind = 0x37 // wire.MarkTrashCommand
 	kindStepSnapshot      commandKind = 0x38 // wire.SnapshotStep
+	kindImportRecords     commandKind = 0x39 // wire.ImportRecordsRequest
+	kindImportWindow      commandKind = 0x3a // wire.ImportWindowRequest
 
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
 	kindRepair              commandKind = 0x3f // wire.RepairCommand
@@ -128,6 +130,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.RestoreWindow)
 	case kindRestoreEntries:
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
+	case kindImportRecords:
+		return applyMessage(payload, func(request *wire.ImportRecordsRequest) error { return namespace.ImportRecords(tx, entry, request) })
+	case kindImportWindow:
+		return applyMessage(payload, batch.ImportWindow)
 	case kindStepSnapshot:
 		return applyRequest(payload, func(step *wire.SnapshotStep) (*wire.SnapshotStepResponse, error) {
 			defer namespace.RecountReclaimableTrash(tx, format.VolumeID(step.Volume))

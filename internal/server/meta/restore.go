@@ -27,7 +27,7 @@ func (s *Server) handleRestoreEntries(ctx context.Context, _ rpc.Peer, request *
 	if err := namespace.ValidateRestore(request); err != nil {
 		return nil, err
 	}
-	target := s.getShard(format.GetVolumeShard(format.VolumeID(request.Id.Volume), s.config.ShardCount))
+	target := s.getVolumeShard(request.Id.Volume)
 	if err := s.setMinContents(ctx, request); err != nil {
 		return nil, err
 	}

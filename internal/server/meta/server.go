@@ -81,6 +81,7 @@ type Server struct {
 	commitTasks workers.Group
 	shareQueues shareQueues
 	feedSignal  feedSignal
+	peerSite    peerSite
 
 	failed     chan error
 	lifetime   context.Context
@@ -133,6 +134,7 @@ func Start(config Config) (*Server, error) {
 		addresses = append(addresses, member.Address)
 	}
 	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
+	s.peerSite.pool = rpc.NewPool(config.Network)
 	s.registerServices()
 
 	var ctx context.Context
@@ -144,6 +146,7 @@ func Start(config Config) (*Server, error) {
 	s.goroutines.Go(func() { s.followPlacement(ctx) })
 	s.goroutines.Go(func() { routing.KeepTunnels(ctx, s.node, s.pool, s.proxyPool, config.Logger) })
 	s.goroutines.Go(func() { s.preventDowngrade(ctx) })
+	s.goroutines.Go(func() { s.watchPeerSite(ctx) })
 	s.goroutines.Go(func() {
 		select {
 		case err := <-s.node.Failed():
@@ -232,7 +235,7 @@ func (s *Server) newStateMachine(group uint32) consensus.StateMachine {
 // registerServices installs every handler and leader task.
 func (s *Server) registerServices() {
 	config := &s.config
-	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.gate = access.NewGate(s.rpcServer, s.readCheckedAccess, config.Logger)
 	s.gate.CollectRevocations = s.collectRevocations
 	s.gate.LoadRevocations(config.FS, func() []string { return []string{config.Directory} })
 	wire.ListRevokedAdministrators.Handle(s.rpcServer, s.handleListRevokedAdministrators)

@@ -50,6 +50,8 @@ type Options struct {
 	IsAtFeatureLevel2 bool
 	// Observe, if set, sees every request that a server receives. It is called concurrently.
 	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
+	// Primary makes the cluster an empty one of the same organization, on the same network. Its servers' names start with "standby-".
+	Primary *Cluster
 }
 
 // Cluster is a running cluster. Its methods fail the test on an error. One goroutine at a time may
@@ -67,6 +69,7 @@ type Cluster struct {
 	members, addedMembers []consensus.Member
 	identity              *keyring.Identity
 	trust                 keyring.Trust
+	namePrefix            string
 	unreleasedFields      sync.Map
 
 	mutex   sync.Mutex
@@ -87,6 +90,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	var err error
 	c.identity, _, c.trust, err = keyring.NewOrganization()
 	require.NoError(t, err)
+	if primary := options.Primary; primary != nil {
+		c.Net, c.identity, c.trust, c.namePrefix = primary.Net, primary.identity, primary.trust, "standby-"
+	}
 
 	for index := range options.MetaCount {
 		node := c.newNode(fmt.Sprint("meta", index+1), rpc.RoleMeta)
@@ -99,8 +105,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.StorageCount {
 		c.AddStorage()
 	}
-	administrator := c.Dial("administrator", nil)
-	require.NoError(t, administrator.CreateVolume(t.Context(), VolumeName))
+	administrator := c.Dial(c.namePrefix+"administrator", nil)
+	if options.Primary == nil {
+		require.NoError(t, administrator.CreateVolume(t.Context(), VolumeName))
+	}
 	c.ID = administrator.Meta().GetCachedCluster().Placement.ClusterId
 	return c
 }
@@ -178,7 +186,7 @@ func (c *Cluster) GetMetaAddresses() (addresses []string) {
 }
 
 func (c *Cluster) newNode(name string, role rpc.Role) *Node {
-	return &Node{Name: name, Disk: vfs.NewCrashableMem(), cluster: c, role: role}
+	return &Node{Name: c.namePrefix + name, Disk: vfs.NewCrashableMem(), cluster: c, role: role}
 }
 
 func (c *Cluster) stop() {

@@ -61,6 +61,7 @@ func NewAccessSource(group *consensus.Group) access.Source {
 func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAccessResponse {
 	const maxChanges = 4096
 	answer := &wire.ReadAccessResponse{Version: accessVersion.get(reader), Changes: ListAccessChanges(reader, query.AfterVersion, maxChanges)}
+	answer.SiteRole = GetSite(reader).Role
 	deviceKey := decodePrincipal(query.Principal)
 	if volume := findVolume(reader, query.Volume); volume != nil && getPurgeTime(reader, volume.Name) == 0 {
 		answer.KeyEpoch = getLowestKeyEpoch(reader, volume)

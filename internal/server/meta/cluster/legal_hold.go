@@ -36,7 +36,7 @@ func applyPlaceHold(tx *auditWriter, request *wire.PlaceHoldRequest) (*wire.Snap
 		return nil, errcode.New(errcode.Exists, "snapshot %q has the legal hold %q", info.Name, info.Hold.Reason)
 	}
 	volume := request.Snapshot.Volume
-	info.Hold = &wire.LegalHold{Id: snapshotSequence.add(tx, 1), Reason: request.Reason, TimeNs: tx.time.UnixNano()}
+	info.Hold = &wire.LegalHold{Id: issueSnapshotID(tx, false), Reason: request.Reason, TimeNs: tx.time.UnixNano()}
 	for _, stored := range listApprovals(tx, volume) {
 		if approval, _ := chain.DecodeApproval(stored.signed); approval.GetRole() == wire.Role_ADMIN {
 			tx.Set(encodeHoldApproverKey(info.Hold.Id, stored.deviceKey), []byte(approval.MemberName))

@@ -21,8 +21,11 @@ import (
 // Recover implements consensus.Recoverer.
 func (StateMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	base := format.GetRecoveryBase(entry.GetRecoveryNumber())
-	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion, auditSequence, snapshotSequence} {
+	for _, c := range []counter{sessionsVersion, highestSessionID, accessVersion} {
 		c.raise(tx, base)
+	}
+	for _, c := range []counter{auditSequence, snapshotSequence} {
+		c.raise(tx, format.GetSiteBase(format.GetSiteEpoch(c.get(tx)))+base)
 	}
 	// No node can follow by differences across the gap in the versions.
 	for _, key := range slices.Concat(listKeys(tx, []byte{prefixPlacementChange}), listKeys(tx, []byte{prefixSessionEnd})) {
@@ -101,14 +104,14 @@ type VolumeFacts struct {
 	AccessVersion uint64
 	// KeyEpoch is 0 unless the volume is published.
 	KeyEpoch uint32
-	// SnapshotIDs has the volume's published snapshots, and the pending ones of all volumes.
+	// SnapshotIDs has the volume's published and retained snapshots, and the pending ones of all volumes.
 	SnapshotIDs []uint64
 }
 
 // GetVolumeFacts describes a volume, which need not exist.
 func GetVolumeFacts(reader kv.Reader, volume uint64) VolumeFacts {
 	facts := VolumeFacts{AccessVersion: accessVersion.get(reader), KeyEpoch: findVolume(reader, volume).GetKeyEpoch()}
-	for _, info := range listSnapshots(reader, volume) {
+	for _, info := range append(listSnapshots(reader, volume), listRetained(loadMirrored(reader, volume))...) {
 		facts.SnapshotIDs = append(facts.SnapshotIDs, info.Id)
 	}
 	for _, key := range listKeys(reader, []byte{prefixPendingSnapshot}) {

@@ -41,9 +41,7 @@ func (s *service) recommitRevocations(ctx context.Context) {
 
 func readRevokedAdministrators(reader kv.Reader) (names []string) {
 	scanPrefix(reader, []byte{prefixAccessChange}, nil, func(_, value []byte) bool {
-		if change := wire.DecodeStored[wire.AccessChange](value); change.Volume == 0 {
-			names = append(names, change.Principals...)
-		}
+		names = append(names, listRevocations(value)...)
 		return true
 	})
 	return names

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -82,7 +83,9 @@ func discardSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 	tx.Delete(encodeSnapshotKey(volume, info.Name))
 	snapshotCount.add(tx, -1)
-	discardSnapshot(tx, volume, info)
+	if !isRetained(tx, volume, info.Id) {
+		discardSnapshot(tx, volume, info)
+	}
 }
 
 // applySnapshotCommand returns the snapshot that the command concerns, if any.
@@ -129,11 +132,13 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 	if info == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "pending snapshot has no info")
 	}
-	if _, err := loadVolume(tx, pending.Volume); err != nil {
+	if _, err := loadStoredVolume(tx, pending.Volume, pending.IsMirror); err != nil {
 		return nil, err // The schedules of a deleted volume must not become due.
 	}
 	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
-	if pending.Session == 0 {
+	switch {
+	case pending.IsMirror:
+	case pending.Session == 0:
 		// The snapshots that accumulate before a confirmation would otherwise prevent the publication that expires them.
 		if tx.serviceTime != 0 && isAtSnapshotLimit(tx, pending.Volume) {
 			expireSnapshots(tx, pending.Volume, info.IntervalSeconds)
@@ -141,10 +146,10 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 		if _, err := checkPublishable(tx, pending); err != nil {
 			return nil, err
 		}
-	} else if len(listTemporarySnapshots(tx)) >= maxTemporarySnapshots {
+	case len(listTemporarySnapshots(tx)) >= maxTemporarySnapshots:
 		return nil, errcode.New(errcode.TooLarge, "the cluster has %d temporary snapshots, which is the limit; wait for a backup to end", maxTemporarySnapshots)
 	}
-	info.Id, info.TimeNs = snapshotSequence.add(tx, 1), tx.time.UnixNano()
+	info.Id, info.TimeNs = issueSnapshotID(tx, pending.IsMirror && info.Name == ""), tx.time.UnixNano()
 	if info.IntervalSeconds != 0 {
 		info.ServiceTimeNs = int64(tx.serviceTime)
 	}
@@ -154,7 +159,7 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 
 // checkPublishable returns the snapshot that another copy of the same request has published, if any.
 func checkPublishable(reader kv.Reader, pending *wire.PendingSnapshot) (duplicate *wire.SnapshotInfo, err error) {
-	volume, err := loadVolume(reader, pending.Volume)
+	volume, err := loadStoredVolume(reader, pending.Volume, pending.IsMirror)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +168,7 @@ func checkPublishable(reader kv.Reader, pending *wire.PendingSnapshot) (duplicat
 		return existing, nil
 	case existing != nil:
 		return nil, errcode.New(errcode.Exists, "snapshot %q", existing.Name)
-	case isAtSnapshotLimit(reader, pending.Volume):
+	case isAtSnapshotLimit(reader, pending.Volume) && !pending.IsMirror:
 		return nil, errcode.New(errcode.TooLarge, "volume %q has %d snapshots, which is the limit", volume.Name, MaxSnapshots)
 	}
 	return nil, nil
@@ -173,6 +178,10 @@ func applyPublishSnapshot(tx *auditWriter, id uint64, freezeTimeNs int64) (*wire
 	pending := findPendingSnapshot(tx, id)
 	if pending == nil || pending.Discarded {
 		return nil, errcode.New(errcode.Unavailable, "snapshot %d was discarded during its creation", id)
+	}
+	if format.IsHiddenSnapshot(id) {
+		tx.Delete(encodeIDKey(prefixPendingSnapshot, id))
+		return pending.Info, retainSnapshot(tx, pending.Volume, &wire.SnapshotInfo{Id: id, TimeNs: freezeTimeNs})
 	}
 	if duplicate, err := checkPublishable(tx, pending); duplicate != nil || err != nil {
 		discardSnapshot(tx, pending.Volume, pending.Info)

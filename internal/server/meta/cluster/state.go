@@ -6,6 +6,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/access"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -66,6 +67,11 @@ const (
 
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
+
+	prefixSite           = 100 // -> wire.Site
+	prefixMirroredVolume = 101 // volume ID -> wire.MirroredVolume
+	prefixMirrorProgress = 102 // -> wire.MirrorProgress
+	prefixCatalogLog     = 103 // position -> wire.CatalogRecord
 )
 
 // counter names a stored integer that starts at 0.
@@ -83,6 +89,8 @@ const (
 	snapshotSequence
 	snapshotCount
 	firstLoggedSessionsVersion
+
+	catalogPosition counter = 40
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
@@ -121,11 +129,16 @@ type commandResult struct {
 }
 
 func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {
-	if len(encoded) > 0 && encoded[0] == kindRestore {
-		return applyRestore(tx, entry.Time, encoded[1:])
-	}
 	if len(encoded) > 0 && encoded[0] == kindMutation {
 		return applyMutation(tx, entry, encoded[1:])
+	}
+	site := GetSite(tx)
+	tx = logCatalog(tx, site)
+	if len(encoded) > 0 && encoded[0] == kindRestore {
+		if err := access.CheckPrimary(site.Role); err != nil {
+			return commandResult{err: err}
+		}
+		return applyRestore(tx, entry.Time, encoded[1:])
 	}
 	var command wire.ClusterCommand
 	err := command.UnmarshalVTUnsafe(encoded)
@@ -135,6 +148,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 	switch {
 	case err != nil:
 		result.err = errcode.New(errcode.InvalidArgument, "decode cluster command: %v", err)
+	case checkSiteAccepts(site, &command) != nil:
+		result.err = checkSiteAccepts(site, &command)
+	case command.Site != nil:
+		result.err = applySiteCommand(audited, command.Site)
 	case command.OpenSession != nil:
 		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
 	case command.SetQuota != nil:

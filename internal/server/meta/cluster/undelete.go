@@ -85,9 +85,7 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 	if purgeTime == 0 || purgeTime != request.PurgeTime {
 		return errcode.New(errcode.Conflict, "volume %016x was purged or undeleted meanwhile", request.Volume)
 	}
-	tx.Delete(encodeDeletionKey(volume.Name))
-	tx.Delete(encodeDuePurgeKey(purgeTime, volume.Id))
-	tx.Delete(encodeIDKey(prefixDeletionServiceTime, volume.Id))
+	clearDeletion(tx, volume, purgeTime)
 	if request.Purge {
 		purgeVolume(tx, volume)
 		return nil
@@ -97,6 +95,12 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 	}
 	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_UNDELETE_VOLUME, Volume: volume.Id, VolumeName: volume.Name})
 	return nil
+}
+
+func clearDeletion(tx kv.Writer, volume *wire.Volume, purgeTime int64) {
+	tx.Delete(encodeDeletionKey(volume.Name))
+	tx.Delete(encodeDuePurgeKey(purgeTime, volume.Id))
+	tx.Delete(encodeIDKey(prefixDeletionServiceTime, volume.Id))
 }
 
 func (s *service) handleEndDeletion(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.EndDeletionRequest) (*wire.Empty, error) {

@@ -177,6 +177,7 @@ func retireVolumeID(tx kv.Writer, id uint64) {
 			tx.Delete(key)
 		}
 	}
+	storeMirrored(tx, id, &wire.MirroredVolume{})
 	tx.Set(encodeIDKey(prefixVolumeName, id), nil)
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})
 }

@@ -16,6 +16,7 @@
 //     record. ListGroup, ResolveFragments and GetReferencedBlocks all report this set.
 //   - The feed reports a block version as ADDED when it enters the set, and as SUPERSEDED or TRUNCATED
 //     when it leaves. It is in the set once, because a commit may not name a referenced version (reuse.go).
+//     The exception is the rollback of a standby (import.go).
 //   - A mutation that fails or conflicts changes no file and records no outcome.
 //
 // # Keys

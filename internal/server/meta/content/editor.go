@@ -177,7 +177,7 @@ func (e *editor) storeExtents(key []byte, extents page) {
 // covers it, and otherwise reported to storage.
 func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind) {
 	if !e.isPinned(removed.born, died) {
-		e.addChange(kind, removed)
+		e.dropReference(kind, removed, true)
 		return
 	}
 	e.batch.tx.Set(e.makeRetainedKey(removed, died), removed.appendTo(nil))

@@ -86,6 +86,8 @@ func (e *editor) skipLostGenerations() {
 		if skippedCount > 0 {
 			e.record.SkippedGenerations = append(e.record.SkippedGenerations, &wire.GenerationRange{First: state.Generation + 1, Last: state.Generation + skippedCount})
 		}
+		skippedCount += e.record.GenerationBase - min(e.record.GenerationBase, state.Generation)
+		e.record.GenerationBase = 0
 		state.Generation, state.ResealCount = state.Generation+skippedCount, state.ResealCount+skippedCount
 	}
 	e.record.RecoveryNumber = e.batch.RecoveryNumber

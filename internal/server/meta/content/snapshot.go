@@ -53,7 +53,7 @@ func (e *editor) preserveState(fence *VolumeFence) {
 	}
 	switch key, state := makeFileKey(prefixFile, e.key), e.record.State; {
 	case !fence.NeedsVersion(e.reader, key):
-	case state.Generation == 0:
+	case state.Generation == 0 || e.record.Deleted:
 		fence.Preserve(e.batch.tx, key, nil)
 	default:
 		preserved := &wire.FileRecord{State: state, SkippedGenerations: e.record.SkippedGenerations, RestoredBlockCount: e.record.RestoredBlockCount}

@@ -158,7 +158,7 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 		if e.isIndexed(died) {
 			e.batch.tx.Delete(e.makeIndexKey(retained, died))
 		}
-		e.addChange(wire.Change_Kind(record.value[encodedExtentSize]), retained)
+		e.dropReference(wire.Change_Kind(record.value[encodedExtentSize]), retained, false)
 		e.record.RetainedCount--
 		if len(record.value) > encodedExtentSize+1 {
 			e.snapshotBlockDelta -= int64(retained.end - retained.first)

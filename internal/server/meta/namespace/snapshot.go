@@ -36,7 +36,13 @@ func ListChangedKeys(live kv.Reader, request *wire.ListChangedKeysRequest) (*wir
 	}
 	return response, treeVersion{request.Volume, request.Snapshot}.bindReader(func(t treeReader) error {
 		fence := content.LoadVolumeFence(live, t.volume)
-		suffixes, err := fence.ListChanges(live, request, prefixes, snapshotPageSize)
+		var suffixes [][]byte
+		var err error
+		if request.IsMirror && request.BaseSnapshot == 0 {
+			suffixes = t.listAllKeys(request.After)
+		} else {
+			suffixes, err = fence.ListChanges(live, request, prefixes, snapshotPageSize)
+		}
 		for _, suffix := range suffixes {
 			key := &wire.ChangedKey{File: suffix[:format.IDSize], NameHash: suffix[format.IDSize:]}
 			if len(key.NameHash) > 0 {

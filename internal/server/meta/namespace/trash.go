@@ -187,6 +187,9 @@ func (t treeWriter) restoreTrashRecord(link *wire.ChangeNamespaceRequest_Link) (
 	if inode == nil || !bytes.Equal(file[:], link.Value.Child) {
 		return nil, errcode.New(errcode.NotFound, "the trash has no entry %d", link.TrashId)
 	}
+	if inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
+		return nil, errcode.New(errcode.NotFound, "the directory of trash entry %d has its name again, because a failback has undone its removal", link.TrashId)
+	}
 	if inode.LinkCount == maxLinkCount {
 		return nil, errcode.New(errcode.TooLarge, "inode %s has %d links", file, inode.LinkCount)
 	}

@@ -73,7 +73,7 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 		// Only the known fields are stored, so the size limits hold.
 		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
 	}
-	parent.Generation = max(parent.Generation+1, format.GetRecoveryBase(t.entry.GetRecoveryNumber()))
+	parent.Generation = max(parent.Generation+1, parent.GenerationBase+format.GetRecoveryBase(t.entry.GetRecoveryNumber()))
 	parent.ModifyTimeNs = t.entry.Time.UnixNano()
 	t.storeChangedInode(parentID, parent)
 }

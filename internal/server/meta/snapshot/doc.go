@@ -17,11 +17,12 @@
 //
 // # Keys
 //
-// Integers are big-endian. No versioned key may be a prefix of another.
+// Integers are big-endian. A versioned key is one byte, its volume and more. None may be a prefix of another.
 //
 //	0x38 volume         the IDs of the snapshots, ascending
 //	0x39 key id         a version, which is empty if the key was absent
 //	0x3a id key         an index of the versions
 //	0x3b volume         the key at which a drop continues
 //	0x3c volume         the ID for which the volume is frozen
+//	0x3e id             the volume of a hidden snapshot that it may differ from
 package snapshot

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -71,10 +72,9 @@ func (s *State) ApplyStep(tx kv.Writer, step *wire.SnapshotStep, release func(ke
 		}
 		s.highestID, s.frozenID = max(s.highestID, step.Id), step.Id
 		tx.Set(makeIntegerKey(prefixFrozen, step.Volume), appendIDs(nil, step.Id))
-	case wire.SnapshotStep_CUT:
-		if ids := loadIDs(tx, step.Volume); step.Id == s.frozenID {
-			s.storeIDs(tx, step.Volume, append(ids, step.Id))
-			s.endFreeze(tx, step)
+	case wire.SnapshotStep_CUT, wire.SnapshotStep_CUT_STANDBY:
+		if ids := loadIDs(tx, step.Volume); step.Id == s.frozenID || step.Action == wire.SnapshotStep_CUT_STANDBY && !s.IsPast(step.Id) {
+			s.addSnapshot(tx, step, ids)
 		} else if !slices.Contains(ids, step.Id) {
 			return false, newThawedError(step.Id)
 		}
@@ -114,6 +114,9 @@ func (s *State) dropSnapshot(tx kv.Writer, step *wire.SnapshotStep, release func
 			precedingID = ids[index-1]
 		}
 		if !dropVersions(tx, step.Volume, s.droppingID, precedingID, release) {
+			if format.IsHiddenSnapshot(s.droppingID) {
+				tx.Delete(makeIntegerKey(prefixChanged, s.droppingID))
+			}
 			s.droppingID = 0
 		}
 	}

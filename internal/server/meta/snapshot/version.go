@@ -1,8 +1,10 @@
 package snapshot
 
 import (
+	"encoding/binary"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -29,6 +31,9 @@ func (s *State) NeedsVersion(reader kv.Reader, key []byte) bool {
 func (s *State) Preserve(tx kv.Writer, key, value []byte) { storeVersion(tx, key, s.newestID, value) }
 
 func storeVersion(tx kv.Writer, key []byte, id uint64, value []byte) {
+	if format.IsHiddenSnapshot(id) {
+		markChanged(tx, id, binary.BigEndian.Uint64(key[1:]))
+	}
 	tx.Set(makeVersionKey(key, id), value)
 	tx.Set(makeIndexKey(id, key), nil)
 }

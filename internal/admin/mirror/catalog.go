@@ -1,0 +1,70 @@
+package mirror
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// trimRecordCount is the number of applied records from which the primary's log is trimmed.
+const trimRecordCount = 256
+
+type catalog struct {
+	// lock guards cursor and copiedNumber.
+	lock   *semaphore.Weighted
+	cursor *wire.CatalogCursor
+	// begunCount numbers the copies, and copiedNumber is the last one that has succeeded.
+	begunCount   atomic.Uint64
+	copiedNumber uint64
+}
+
+// copyCatalog returns once the standby has the catalog of an instant after the call began. Concurrent callers share copies.
+func (m *mirror) copyCatalog(ctx context.Context) error {
+	c, begunCount := &m.catalog, m.catalog.begunCount.Load()
+	if err := c.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.lock.Release(1)
+	if c.copiedNumber > begunCount {
+		return nil
+	}
+	number := c.begunCount.Add(1)
+	for more := true; more; {
+		var err error
+		if more, err = m.copyCatalogPage(ctx); err != nil {
+			return err
+		}
+	}
+	c.copiedNumber = number
+	return nil
+}
+
+func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
+	c := &m.catalog
+	page, err := session.CallCluster(ctx, m.primary.Client, wire.ReadCatalog, &wire.ReadCatalogRequest{Cursor: c.cursor})
+	primary, siteErr := GetSite(ctx, m.primary)
+	switch {
+	case siteErr != nil:
+		return false, siteErr
+	case primary.RecoveryNumber != m.site.PairedPeerRecoveryNumber || primary.Epoch != m.site.Epoch:
+		// The page, and any snapshot before it, may be from a history that the standby does not share.
+		return false, errcode.New(errcode.Conflict, "the primary has had a recovery or a promotion")
+	case err != nil || proto.Equal(page.To, c.cursor):
+		return false, err
+	}
+	m.addVolumes(page.Volumes)
+	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_ApplyCatalog{ApplyCatalog: page}})
+	if err != nil {
+		return false, err
+	}
+	if c.cursor = response.Site.Catalog; c.cursor.GetPosition() >= primary.TrimmedPosition+trimRecordCount {
+		_, err = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
+	}
+	return page.HasMore || !proto.Equal(page.To, c.cursor), err
+}

@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// confirmationConcurrency hides the time in which servers enforce each step.
+const confirmationConcurrency = 256
+
+// VisitVolumes calls visit concurrently for each group that c can list, and then for each such volume that is not deleted.
+// A volume's next key is wrapped to those of its groups.
+func VisitVolumes(ctx context.Context, c *client.Client, visit func(ctx context.Context, name string) error) error {
+	var groups, volumes []string
+	err := c.VisitStoredVolumes(ctx, func(volume *wire.Volume) error {
+		if chain.IsGroupName(volume.Name) {
+			groups = append(groups, volume.Name)
+		} else if volume.PurgeTime == 0 {
+			volumes = append(volumes, volume.Name)
+		}
+		return nil
+	})
+	for _, names := range [][]string{groups, volumes} {
+		if err == nil {
+			err = session.RunWithConcurrency(ctx, confirmationConcurrency, names, func(ctx context.Context, name string) error {
+				if err := visit(ctx, name); err != nil {
+					return fmt.Errorf("%q: %w", name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return err
+}
+
+// ConfirmVolume admits the members of a volume after an unplanned promotion, and starts a key epoch that tells other devices
+// of the rollback. c has that promotion in keyring.Trust. If it may not do one of the steps, isWritable says whether another has.
+func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritable bool, err error) {
+	err = backup.ConfirmMembers(ctx, c, name, func([]*wire.Approval) error { return nil })
+	if err != nil && !errors.Is(err, errcode.PermissionDenied) {
+		return false, err
+	}
+	volume, err := c.FetchVolume(ctx, name)
+	if errors.Is(err, errcode.PermissionDenied) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	epoch := c.Config().Trust.Promotion.SiteEpoch
+	isMarked := slices.ContainsFunc(volume.Keyring, func(signed []byte) bool {
+		record, _ := chain.DecodeRecord(signed)
+		return record.GetSiteEpoch() >= epoch
+	})
+	if len(volume.Grant) > 0 && !volume.NeedsPrivateEpochs && (!isMarked || volume.IsKeyRetired) {
+		if err := c.RotateKey(ctx, name); !errors.Is(err, errcode.PermissionDenied) {
+			return err == nil, err
+		}
+	}
+	return !volume.IsKeyRetired || volume.IsKeyRenewable, nil
+}

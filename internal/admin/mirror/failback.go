@@ -1,0 +1,117 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// backupConcurrency stays below a cluster's limit of temporary snapshots.
+const backupConcurrency = 16
+
+// keepChanges prepares a fenced former primary, m.standby, to follow its successor. It can be repeated.
+func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
+	volumes, err := ListVolumes(ctx, m.standby)
+	successors, successorsErr := indexVolumes(ctx, m.primary)
+	changed, changedErr := listChangedVolumes(ctx, m.standby)
+	if err := cmp.Or(err, successorsErr, changedErr); err != nil {
+		return err
+	}
+	return session.RunWithConcurrency(ctx, backupConcurrency, volumes, func(ctx context.Context, volume *wire.MirroredVolume) error {
+		successor := successors[volume.Id]
+		if chain.IsGroupName(volume.Name) || successor == nil && primary.IsPlanned {
+			return nil
+		}
+		checkpoint := successor.GetCheckpoint().GetId()
+		isIndexed := format.IsHiddenSnapshot(checkpoint) && volume.Checkpoint.GetId() == checkpoint
+		request := &wire.SiteCommand_Volume{Id: volume.Id, Checkpoint: checkpoint, IsDiverged: !isIndexed || changed[volume.Id] >= checkpoint}
+		// The last round's acknowledgement may be missing, and a planned promotion has lost nothing.
+		if request.IsDiverged && !primary.IsPlanned {
+			isDecryptable, err := m.sharesKeyring(ctx, volume, successor)
+			if request.NeedsSnapshot = isDecryptable; err == nil && !isDecryptable {
+				err = m.backUpVolume(ctx, volume, checkpoint)
+			}
+			if err != nil {
+				return fmt.Errorf("keep the unmirrored changes of volume %q: %w", volume.Name, err)
+			}
+		}
+		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: request}}); err != nil {
+			return fmt.Errorf("volume %q: %w", volume.Name, err)
+		}
+		if request.NeedsSnapshot {
+			m.options.Logger.Info("a snapshot of the standby keeps unmirrored changes", "volume", volume.Name, "snapshot", fmt.Sprint("unmirrored-", primary.Epoch))
+		}
+		return nil
+	})
+}
+
+// sharesKeyring reports whether the successor's keyring, which will replace that of volume, has all of its keys.
+func (m *mirror) sharesKeyring(ctx context.Context, volume, successor *wire.MirroredVolume) (bool, error) {
+	if successor == nil {
+		return false, nil
+	}
+	request := &wire.GetVolumeRequest{Name: volume.Name, IncludeDeleted: true, AfterEpoch: ^uint32(0)}
+	own, err := session.CallCluster(ctx, m.standby.Client, wire.GetVolume, request)
+	if err != nil {
+		return false, err
+	}
+	request.AfterEpoch = own.KeyEpoch - 1
+	other, err := session.CallCluster(ctx, m.primary.Client, wire.GetVolume, request)
+	if err != nil || len(other.Keyring) == 0 {
+		return false, err
+	}
+	record, err := chain.DecodeRecord(other.Keyring[0])
+	return bytes.Equal(record.GetKeyCommitment(), own.KeyCommitment), err
+}
+
+// backUpVolume writes backups, which have their own keyrings, of a volume and its snapshots after checkpoint.
+func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, checkpoint uint64) error {
+	if volume.IsDeleted {
+		return nil
+	}
+	if m.options.BackupDirectory == "" {
+		return errcode.New(errcode.InvalidArgument, "the primary lacks the volume or its newest key, so no snapshot can keep them; pass --backup-dir, which then gets a backup")
+	}
+	listed, err := session.CallCluster(ctx, m.standby.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume.Id})
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range append(listed.Snapshots, &wire.SnapshotInfo{}) {
+		if snapshot.Id != 0 && snapshot.Id <= checkpoint {
+			continue
+		}
+		path := filepath.Join(m.options.BackupDirectory, fmt.Sprintf("%016x-%d-%d.backup", volume.Id, checkpoint, snapshot.Id))
+		if err := m.writeBackup(ctx, backup.Source{VolumeName: volume.Name, SnapshotName: snapshot.Name}, path); err != nil {
+			return errcode.New(errcode.InvalidArgument, "write %s: %v", path, err)
+		}
+		m.options.Logger.Info("a backup keeps unmirrored changes", "volume", volume.Name, "snapshot", snapshot.Name, "path", path)
+	}
+	return nil
+}
+
+func (m *mirror) writeBackup(ctx context.Context, source backup.Source, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	output, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	_, err = backup.Write(ctx, m.standby, source, output)
+	if err := errors.Join(err, output.Sync(), output.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(output.Name(), path), atomicfile.SyncDirectory(filepath.Dir(path)))
+}

@@ -1,0 +1,138 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// maxAttempts bounds the attempts of a step of a promotion.
+const maxAttempts = 5
+
+// retryStep repeats step after a transient failure.
+func retryStep(ctx context.Context, step func() error) (err error) {
+	for attempt := 1; ; attempt++ {
+		if err = step(); err == nil || isPermanent(err) || attempt == maxAttempts || periodic.Sleep(ctx, retryDelay) != nil {
+			return err
+		}
+	}
+}
+
+// Promote makes a standby the primary, and returns its volumes as they were before. It removes those without a checkpoint.
+// After a failure, another call continues.
+func Promote(ctx context.Context, standby *client.Client) (volumes []*wire.MirroredVolume, err error) {
+	site, err := GetSite(ctx, standby)
+	switch {
+	case err != nil:
+		return nil, err
+	case site.Role == wire.Site_PRIMARY:
+		return nil, errcode.New(errcode.InvalidArgument, "the cluster is a primary already")
+	case site.Role == wire.Site_FENCED:
+		return nil, errcode.New(errcode.InvalidArgument, "the cluster is a fenced former primary; if its successor is lost, add --fenced")
+	}
+	return promoteStandby(ctx, standby, site, false)
+}
+
+func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site, isPlanned bool) (volumes []*wire.MirroredVolume, err error) {
+	epoch := site.GetNextEpoch()
+	err = retryStep(ctx, func() error {
+		if site, err := GetSite(ctx, standby); err != nil || site.Role == wire.Site_PRIMARY && site.Epoch == epoch {
+			return err
+		}
+		sessionID, err := standby.GetSessionID(ctx)
+		if err == nil {
+			_, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: isPlanned}})
+		}
+		if err == nil {
+			volumes, err = ListVolumes(ctx, standby)
+		}
+		if err == nil {
+			err = rollBackRounds(ctx, standby, sessionID, volumes)
+		}
+		if err == nil {
+			_, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_FinishPromotion{FinishPromotion: epoch}})
+			standby.DiscardSession(sessionID)
+		}
+		return err
+	})
+	return volumes, err
+}
+
+func rollBackRounds(ctx context.Context, standby *client.Client, sessionID uint64, volumes []*wire.MirroredVolume) error {
+	limits := newLimits(0)
+	return session.RunWithConcurrency(ctx, volumeConcurrency, volumes, func(ctx context.Context, volume *wire.MirroredVolume) error {
+		checkpoint := volume.Checkpoint.GetId()
+		if checkpoint == 0 || len(volume.Pending) == 0 && !volume.IsDiverged {
+			return nil
+		}
+		r := &round{
+			source: standby, standby: standby, limits: limits, base: checkpoint, snapshot: checkpoint,
+			target: &wire.ImportTarget{Volume: volume.Id, Session: sessionID}, mayRepeatWrites: true,
+		}
+		if err := r.copyKeys(ctx, standby, 0); err != nil {
+			return fmt.Errorf("roll volume %q back to its checkpoint: %w", volume.Name, err)
+		}
+		return nil
+	})
+}
+
+// PromoteFenced makes a fenced cluster the primary again, with all that it had. Its successor is fenced if it learns of that.
+func PromoteFenced(ctx context.Context, fenced *client.Client) error {
+	site, err := GetSite(ctx, fenced)
+	if err != nil {
+		return err
+	}
+	if site.Role != wire.Site_FENCED {
+		return errcode.New(errcode.InvalidArgument, "the cluster is not fenced")
+	}
+	_, err = changeSite(ctx, fenced, &wire.SiteCommand{Command: &wire.SiteCommand_FinishPromotion{FinishPromotion: site.GetNextEpoch()}})
+	return err
+}
+
+// Switch fences primary, copies all that standby lacks of every volume, and promotes that. It takes over from a running mirror.
+// It returns the time for which neither cluster took changes. After a failure, another call continues.
+func Switch(ctx context.Context, primary, standby *client.Client, options Options) (downtime time.Duration, err error) {
+	options.Volumes = nil
+	m := newMirror(primary, standby, options)
+	var fenceTime time.Time
+	err = retryStep(ctx, func() error {
+		if err := m.attach(ctx, true); err != nil {
+			return err
+		}
+		// The second pass copies only what has changed during the first.
+		for range 2 {
+			if _, err := m.catchUp(ctx); err != nil {
+				return err
+			}
+		}
+		if fenceTime.IsZero() {
+			fenceTime = time.Now()
+		}
+		_, err := changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
+		for behindCount := 1; err == nil && behindCount > 0; {
+			behindCount, err = m.catchUp(ctx)
+		}
+		return err
+	})
+	if errors.Is(err, ErrPromoted) && errors.Unwrap(err) == nil {
+		if site, siteErr := GetSite(ctx, standby); siteErr == nil && site.Role == wire.Site_PROMOTING {
+			return 0, errcode.New(errcode.InvalidArgument, "the promotion of the standby has begun; finish it with 'blindfs mirror promote'")
+		}
+	}
+	if err == nil {
+		_, err = promoteStandby(ctx, standby, m.site, true)
+	}
+	if err != nil {
+		return 0, err
+	}
+	downtime = time.Since(fenceTime)
+	_, _ = fenceSite(ctx, primary, m.site.GetNextEpoch()) // It is fenced already, and the next mirror repeats this.
+	return downtime, nil
+}

@@ -1,0 +1,155 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// GetSite returns the role of a cluster.
+func GetSite(ctx context.Context, c *client.Client) (*wire.Site, error) {
+	if err := c.RequireMetaFeatureLevel(ctx, format.FeatureLevel3, "a mirror"); err != nil {
+		return nil, err
+	}
+	return session.CallCluster(ctx, c.Client, wire.GetSite, &wire.GetSiteRequest{})
+}
+
+func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand) (*wire.SiteResponse, error) {
+	response, err := session.CallCluster(ctx, c.Client, wire.ChangeSite, command)
+	if errors.Is(err, errcode.SessionExpired) {
+		c.DiscardSession(command.Session)
+	}
+	return response, err
+}
+
+// Detach makes a primary forget its standby, and release the snapshots and the log that it keeps for it.
+func Detach(ctx context.Context, primary *client.Client) error {
+	_, err := changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_DetachStandby{DetachStandby: true}})
+	return err
+}
+
+// fenceSite returns once a former primary takes no more changes.
+func fenceSite(ctx context.Context, c *client.Client, epoch uint32) (*wire.Site, error) {
+	response, err := changeSite(ctx, c, &wire.SiteCommand{Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
+	return response.GetSite(), err
+}
+
+// ListVolumes returns the volumes and groups of a cluster, in the order of their names.
+func ListVolumes(ctx context.Context, c *client.Client) (volumes []*wire.MirroredVolume, err error) {
+	for request := (&wire.ListMirroredVolumesRequest{}); ; request.After = volumes[len(volumes)-1].Name {
+		page, err := session.CallCluster(ctx, c.Client, wire.ListMirroredVolumes, request)
+		if err != nil || len(page.Volumes) == 0 {
+			return volumes, err
+		}
+		volumes = append(volumes, page.Volumes...)
+	}
+}
+
+func indexVolumes(ctx context.Context, c *client.Client) (map[uint64]*wire.MirroredVolume, error) {
+	volumes, err := ListVolumes(ctx, c)
+	byID := map[uint64]*wire.MirroredVolume{}
+	for _, volume := range volumes {
+		byID[volume.Id] = volume
+	}
+	return byID, err
+}
+
+// listChangedVolumes returns, by volume, the newest hidden snapshot that the volume may differ from.
+func listChangedVolumes(ctx context.Context, c *client.Client) (map[uint64]uint64, error) {
+	cluster, err := c.Meta().GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lists, indices := make([][]*wire.SnapshotReference, cluster.CountShards()), []uint32{}
+	for index := range cluster.CountShards() {
+		indices = append(indices, index)
+	}
+	err = session.RunWithConcurrency(ctx, len(indices), indices, func(ctx context.Context, index uint32) error {
+		for request := (&wire.ListChangedVolumesRequest{Shard: index + 1}); ; request.After = lists[index][len(lists[index])-1].Id {
+			page, err := session.Call(ctx, c.Client, index+1, wire.ListChangedVolumes, request)
+			if err != nil || len(page.Snapshots) == 0 {
+				return err
+			}
+			lists[index] = append(lists[index], page.Snapshots...)
+		}
+	})
+	changed := map[uint64]uint64{}
+	for _, list := range lists {
+		for _, snapshot := range list {
+			changed[snapshot.Volume] = max(changed[snapshot.Volume], snapshot.Id)
+		}
+	}
+	return changed, err
+}
+
+// describePeer returns what the other cluster of a pair records of site.
+func describePeer(c *client.Client, site *wire.Site) *wire.SiteCommand_Peer {
+	return &wire.SiteCommand_Peer{Id: site.ClusterId, Addresses: c.Meta().GetCachedCluster().MetaAddresses, Epoch: site.Epoch, RecoveryNumber: site.RecoveryNumber}
+}
+
+// checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
+func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*wire.Site, error) {
+	isPaired := standby.PeerId == primary.ClusterId
+	switch {
+	case primary.ClusterId == standby.ClusterId:
+		return nil, errcode.New(errcode.InvalidArgument, "both configurations are of the same cluster")
+	case primary.Role == wire.Site_STANDBY || primary.Role == wire.Site_PROMOTING:
+		return nil, errcode.New(errcode.InvalidArgument, "the cluster to mirror is a standby, expected the primary's configuration")
+	case isPaired && standby.Epoch > primary.Epoch || primary.Role == wire.Site_FENCED && !primary.IsPlanned:
+		if isPaired {
+			if _, err := fenceSite(ctx, m.primary, standby.Epoch); err != nil {
+				return nil, err
+			}
+		}
+		return nil, ErrPromoted
+	case !isPaired && (standby.VolumeCount > 0 || standby.PeerId != 0):
+		return nil, errcode.New(errcode.InvalidArgument, "the standby has volumes or another peer, expected an empty cluster; create one with --standby-of")
+	case isPaired && standby.Role != wire.Site_STANDBY:
+		fenced, err := fenceSite(ctx, m.standby, primary.Epoch)
+		if err == nil {
+			err = m.keepChanges(ctx, primary)
+		}
+		return fenced, err
+	}
+	return standby, nil
+}
+
+// attach makes this mirror the owner of the standby, and loads the state of each volume.
+func (m *mirror) attach(ctx context.Context, takesOver bool) error {
+	primary, err := GetSite(ctx, m.primary)
+	if err != nil {
+		return fmt.Errorf("primary: %w", err)
+	}
+	standby, err := GetSite(ctx, m.standby)
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
+		return err
+	}
+	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: describePeer(m.standby, standby)}}); err != nil {
+		return fmt.Errorf("primary: %w", err)
+	}
+	if m.session, err = m.standby.GetSessionID(ctx); err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	peer := describePeer(m.primary, primary)
+	peer.TakesOver = takesOver
+	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_Follow{Follow: peer}})
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	m.site, m.catalog.cursor = response.Site, response.Site.Catalog
+	return m.loadVolumes(ctx)
+}
+
+func (m *mirror) changeStandby(ctx context.Context, command *wire.SiteCommand) (*wire.SiteResponse, error) {
+	command.Session = m.session
+	return changeSite(ctx, m.standby, command)
+}

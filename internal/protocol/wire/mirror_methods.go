@@ -1,0 +1,53 @@
+package wire
+
+import "github.com/blindfs/blindfs/internal/protocol/rpc"
+
+// MaxTreeRecords is the number of keys that one ExportRecords or ImportRecords can have.
+const MaxTreeRecords = 128
+
+// Methods of the mirror. The cluster group serves the first four.
+var (
+	GetSite             = rpc.NewMethod[GetSiteRequest, Site](240, "GetSite", rpc.RoleMeta, rpc.RoleClient, rpc.RoleMeta)
+	ChangeSite          = rpc.NewMethod[SiteCommand, SiteResponse](241, "ChangeSite", rpc.RoleMeta, rpc.RoleClient, rpc.RoleMeta)
+	ReadCatalog         = rpc.NewMethod[ReadCatalogRequest, CatalogPage](242, "ReadCatalog", rpc.RoleMeta, rpc.RoleClient)
+	ListMirroredVolumes = rpc.NewMethod[ListMirroredVolumesRequest, ListMirroredVolumesResponse](243, "ListMirroredVolumes", rpc.RoleMeta, rpc.RoleClient)
+	ListChangedVolumes  = rpc.NewMethod[ListChangedVolumesRequest, ListChangedVolumesResponse](244, "ListChangedVolumes", rpc.RoleMeta, rpc.RoleClient)
+	ExportRecords       = rpc.NewMethod[ExportRecordsRequest, ExportRecordsResponse](245, "ExportRecords", rpc.RoleMeta, rpc.RoleClient)
+	ImportRecords       = rpc.NewMethod[ImportRecordsRequest, Empty](246, "ImportRecords", rpc.RoleMeta, rpc.RoleClient)
+	ImportWindow        = rpc.NewMethod[ImportWindowRequest, Empty](247, "ImportWindow", rpc.RoleMeta, rpc.RoleClient)
+)
+
+// IsConsistent reports whether a standby's catalog is one that the primary has had. The cursor may be nil.
+func (c *CatalogCursor) IsConsistent() bool {
+	return c != nil && len(c.ScanKey) == 0 && c.Position >= c.ConsistentPosition
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ReadCatalogRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListMirroredVolumesRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ExportRecordsRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// GetNextEpoch returns the epoch that a promotion of the cluster starts. A primary that is fenced for a planned promotion
+// skips the one that its standby may have started.
+func (s *Site) GetNextEpoch() uint32 {
+	switch {
+	case s.Role == Site_PROMOTING:
+		return s.Epoch
+	case s.Role == Site_FENCED && s.IsPlanned:
+		return s.Epoch + 2
+	}
+	return s.Epoch + 1
+}
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*GetSiteRequest) EstimateResponseMemory() int64 { return viewMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*SiteCommand) EstimateResponseMemory() int64 { return extendedViewMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*ListChangedVolumesRequest) EstimateResponseMemory() int64 { return extendedViewMemory }
