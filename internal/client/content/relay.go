@@ -2,10 +2,12 @@ package content
 
 import (
 	"context"
+	"sync"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -29,6 +31,37 @@ func (t *transaction) shouldRelay(request *wire.CommitRequest, blockCount int) b
 	engine := t.file.engine
 	return engine.client.HasRelay() && blockCount > 0 && blockCount <= format.MaxRelayBlocks && !t.hasRelayFailed &&
 		(engine.getRelayMode() != wire.RelayMode_RELAY_NONE || len(request.Combined) > 0 && engine.client.Storage().IsCongested())
+}
+
+// mayRequireRelay reports whether a relay that has failed gets a second attempt if the client reaches no storage quorum.
+// The holder of a lease gives that up instead.
+func (t *transaction) mayRequireRelay(blockCount int) bool {
+	engine := t.file.engine
+	return t.hasRelayFailed && !t.hasRequiredRelay && t.lease == nil && blockCount > 0 && blockCount <= format.MaxRelayBlocks &&
+		engine.getRelayMode() != wire.RelayMode_RELAY_NONE && engine.client.HasCachedMetaFeatureLevel(format.FeatureLevel3)
+}
+
+// putOrRequireRelay puts the blocks, unless their servers turn out to be unreachable. It then attaches them to the commit.
+func (t *transaction) putOrRequireRelay(ctx context.Context, transfer *upload) error {
+	storage, blocks := t.file.engine.client.Storage(), replica.NewUpload(transfer.commit).Puts[0].Range
+	putContext, cancel := context.WithCancel(ctx)
+	var probe sync.WaitGroup
+	var isCutOff bool
+	probe.Go(func() {
+		if isCutOff = !storage.ProbeQuorum(putContext, blocks) && putContext.Err() == nil && storage.IsCutOff(putContext, blocks); isCutOff {
+			cancel()
+		}
+	})
+	err := transfer.putBlocks(putContext)
+	cancel()
+	if probe.Wait(); err == nil || !isCutOff {
+		return err
+	}
+	t.hasRequiredRelay, transfer.commit.Extents = true, nil // Sealing again needs new write IDs.
+	transfer.assignExtents()
+	transfer.attachBlocks()
+	transfer.commit.Relay = wire.RelayMode_RELAY_REQUIRED
+	return nil
 }
 
 // requestBlocks asks for the blocks of a lookup's ranges to come with its reply, unless they are cached.

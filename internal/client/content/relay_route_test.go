@@ -8,7 +8,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -65,10 +64,8 @@ func TestRelayBehindBrokenLinkServesClientWithoutQuorum(t *testing.T) {
 		cluster.Storage[2].SetSyncDelay(600 * time.Millisecond)
 		cluster.Net.Partition([]string{"meta2"}, []string{"storage1"})
 		cluster.Net.Partition([]string{"writer"}, []string{"storage1", "storage2"})
-		knownbug.ExpectIntermittentFailure(t, "verify2", func(check require.TestingT) {
-			for index := range 20 {
-				require.NoError(check, volume.WriteAt(t.Context(), file, []byte{byte(index)}, 0), "write %d", index)
-			}
-		})
+		for index := range 20 {
+			require.NoError(t, volume.WriteAt(t.Context(), file, []byte{byte(index)}, 0), "write %d", index)
+		}
 	})
 }

@@ -51,6 +51,8 @@ type transaction struct {
 	isCombiningDisabled bool
 	// hasRelayFailed keeps later attempts from using the relay.
 	hasRelayFailed bool
+	// hasRequiredRelay is set once an attempt has used it nevertheless.
+	hasRequiredRelay bool
 	// hasYielded is set once an attempt has given up its lease for other writers.
 	hasYielded bool
 	// lease is set while this client holds the file's lease.

@@ -31,6 +31,9 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d
 		transfer.attachBlocks()
 		return nil
 	}
+	if t.mayRequireRelay(len(d.blocks)) {
+		return t.putOrRequireRelay(ctx, &transfer)
+	}
 	if err := transfer.putBlocks(ctx); err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ const (
 	// Nearby clients of feature level 0 send this. They get relay_declined, and so use the storage servers.
 	RelayMode_RELAY_OPTIONAL RelayMode = 1
 	RelayMode_RELAY_BLOCKS   RelayMode = 2
+	// Only in a commit, from feature level 3 on: the client reaches no storage quorum, so the server should wait for a slow one.
+	RelayMode_RELAY_REQUIRED RelayMode = 3
 )
 
 // Enum value maps for RelayMode.
@@ -37,11 +39,13 @@ var (
 		0: "RELAY_NONE",
 		1: "RELAY_OPTIONAL",
 		2: "RELAY_BLOCKS",
+		3: "RELAY_REQUIRED",
 	}
 	RelayMode_value = map[string]int32{
 		"RELAY_NONE":     0,
 		"RELAY_OPTIONAL": 1,
 		"RELAY_BLOCKS":   2,
+		"RELAY_REQUIRED": 3,
 	}
 )
 
@@ -2328,12 +2332,13 @@ const file_file_proto_rawDesc = "" +
 	"\x13refused_block_count\x18\b \x01(\rR\x11refusedBlockCount\"K\n" +
 	"\rLeaseResponse\x12!\n" +
 	"\fshould_yield\x18\x01 \x01(\bR\vshouldYield\x12\x17\n" +
-	"\ais_lost\x18\x02 \x01(\bR\x06isLost*A\n" +
+	"\ais_lost\x18\x02 \x01(\bR\x06isLost*U\n" +
 	"\tRelayMode\x12\x0e\n" +
 	"\n" +
 	"RELAY_NONE\x10\x00\x12\x12\n" +
 	"\x0eRELAY_OPTIONAL\x10\x01\x12\x10\n" +
-	"\fRELAY_BLOCKS\x10\x02B3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\fRELAY_BLOCKS\x10\x02\x12\x12\n" +
+	"\x0eRELAY_REQUIRED\x10\x03B3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_file_proto_rawDescOnce sync.Once

@@ -49,14 +49,18 @@ func connectFleet(t *testing.T, cluster *simcluster.Cluster, deviceCount int) *f
 		f.hostsByRole["device"] = append(f.hostsByRole["device"], host)
 		connections.Go(func() {
 			time.Sleep(time.Duration(index%300) * 10 * time.Millisecond)
-			f.devices[index] = cluster.Dial(host, nil)
+			f.devices[index] = cluster.Dial(host, func(config *client.Config) { // One certificate may have only a share of a server's connections.
+				config.Network = cluster.Net.NewHost(host, rpc.Peer{Role: rpc.RoleClient, Name: fmt.Sprint("operator", index/100)})
+			})
 			_, err := f.devices[index].OpenVolume(t.Context(), simcluster.VolumeName)
 			assert.NoError(t, err)
 			f.sessionIDs[index], err = f.devices[index].GetSessionID(t.Context())
 			assert.NoError(t, err)
 		})
 	}
-	connections.Wait()
+	if connections.Wait(); t.Failed() {
+		t.FailNow()
+	}
 	return f
 }
 

@@ -35,6 +35,8 @@ const (
 	// the client would only repeat the work.
 	fetchTimeout = 2 * timing.Tick
 	storeTimeout = 5 * timing.Tick
+	// requiredStoreTimeout applies to a client that has no route of its own.
+	requiredStoreTimeout = timing.CallTimeout / 3
 	// edgeCacheSize is the number of recently committed edge blocks that are kept for the next append.
 	edgeCacheSize = 4096
 )
@@ -180,7 +182,11 @@ func (r *Relay) Store(request *wire.CommitRequest) error {
 		return errDisabled
 	}
 	upload := replica.NewUpload(request)
-	ctx, cancel := context.WithTimeout(context.Background(), r.getStoreTimeout(upload.Puts))
+	timeout := r.getStoreTimeout(upload.Puts)
+	if request.Relay == wire.RelayMode_RELAY_REQUIRED {
+		timeout = max(timeout, requiredStoreTimeout)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	tasks := make([]func() error, len(upload.Puts))
 	for index, put := range upload.Puts {
