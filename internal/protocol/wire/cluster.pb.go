@@ -1435,8 +1435,10 @@ func (x *Downtimes) GetSeconds() []uint32 {
 type SessionSilences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft term of the leader that measured them.
-	Term          uint64                     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Sessions      []*SessionSilences_Silence `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Term     uint64                     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Sessions []*SessionSilences_Silence `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// That leader had not led long enough to see a session miss a renewal. It needs feature level 3.
+	IsTermShort   bool `protobuf:"varint,3,opt,name=is_term_short,json=isTermShort,proto3" json:"is_term_short,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1485,13 @@ func (x *SessionSilences) GetSessions() []*SessionSilences_Silence {
 		return x.Sessions
 	}
 	return nil
+}
+
+func (x *SessionSilences) GetIsTermShort() bool {
+	if x != nil {
+		return x.IsTermShort
+	}
+	return false
 }
 
 type RenewSessionsRequest_Renewal struct {
@@ -1797,10 +1806,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04site\x18n \x01(\v2\x14.blindfs.SiteCommandR\x04siteB\x0f\n" +
 	"\r_open_session\"%\n" +
 	"\tDowntimes\x12\x18\n" +
-	"\aseconds\x18\x01 \x03(\rR\aseconds\"\xb3\x01\n" +
+	"\aseconds\x18\x01 \x03(\rR\aseconds\"\xd7\x01\n" +
 	"\x0fSessionSilences\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12<\n" +
-	"\bsessions\x18\x02 \x03(\v2 .blindfs.SessionSilences.SilenceR\bsessions\x1aN\n" +
+	"\bsessions\x18\x02 \x03(\v2 .blindfs.SessionSilences.SilenceR\bsessions\x12\"\n" +
+	"\ris_term_short\x18\x03 \x01(\bR\visTermShort\x1aN\n" +
 	"\aSilence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x19\n" +

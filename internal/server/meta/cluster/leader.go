@@ -33,11 +33,14 @@ type leader struct {
 	// inheritedDowntimes were stored when the term began, and recordedDowntimes are stored now.
 	inheritedDowntimes, recordedDowntimes []uint32
 
-	term uint64
+	term             uint64
+	inheritsSessions bool
 	// silenceRecording admits one recordSilences at a time, and guards recordedSilences.
 	silenceRecording *semaphore.Weighted
 	// recordedSilences has the stored seconds by session ID. It is nil after a proposal with an unknown outcome.
 	recordedSilences map[uint64]uint32
+	// isShortTermRecorded is the stored wire.SessionSilences.IsTermShort, and followsShortTerm its value when the term began.
+	isShortTermRecorded, followsShortTerm bool
 }
 
 // getLeader returns the state of the current term, or an error that makes the caller resend.

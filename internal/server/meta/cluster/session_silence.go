@@ -2,6 +2,8 @@ package cluster
 
 // The leader replicates the silence of the sessions that have missed a renewal, so that the next leader continues
 // their timeouts. A session that is renewed on time costs no log entry, and gets a full timeout from each leader.
+// Terms that are too short to see a missed renewal would then never end a session. So a leader that follows one
+// replicates the silence of the inherited sessions from its first second on.
 
 import (
 	"context"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -50,11 +53,14 @@ func HasSilentSession(reader kv.Reader) bool {
 // inheritSessions must precede the term's first renewal.
 func (s *service) inheritSessions(reader kv.Reader, current *leader) {
 	current.trackNewSessions(reader)
+	current.inheritsSessions = len(current.sessions) > 0
 	for _, lease := range current.sessions {
 		lease.graceEnd = s.config.SessionTimeout
 	}
 	current.recordedSilences = map[uint64]uint32{}
-	for _, silence := range wire.DecodeStored[wire.SessionSilences](reader.Get([]byte{prefixSessionSilences})).GetSessions() {
+	stored := wire.DecodeStored[wire.SessionSilences](reader.Get([]byte{prefixSessionSilences}))
+	current.isShortTermRecorded, current.followsShortTerm = stored.GetIsTermShort(), stored.GetIsTermShort()
+	for _, silence := range stored.GetSessions() {
 		current.recordedSilences[silence.Id] = silence.Seconds
 		if lease := current.sessions[silence.Id]; lease != nil {
 			lease.renewalTime, lease.mayBeRecorded = -time.Duration(silence.Seconds)*time.Second, true
@@ -71,6 +77,7 @@ func (s *service) recordSilences(ctx context.Context, current *leader, renewed *
 	}
 	defer current.silenceRecording.Release(1)
 	command, secondsByID := &wire.SessionSilences{Term: current.term}, map[uint64]uint32{}
+	canMarkTerm := s.features.HasLevel(format.FeatureLevel3)
 	current.mutex.Lock()
 	if renewed != nil && !renewed.mayBeRecorded {
 		current.mutex.Unlock()
@@ -78,22 +85,24 @@ func (s *service) recordSilences(ctx context.Context, current *leader, renewed *
 	}
 	// All silences advance together, once a second.
 	now := current.serviceTime.Truncate(time.Second)
+	command.IsTermShort = canMarkTerm && now < s.getRenewalPeriod() && current.inheritsSessions
 	for id, lease := range current.sessions {
-		if silence := now - lease.renewalTime; silence >= s.getRenewalPeriod() {
+		isWatched := current.followsShortTerm && lease.graceEnd > 0
+		if silence := now - lease.renewalTime; silence >= s.getRenewalPeriod() || isWatched && silence >= time.Second {
 			lease.mayBeRecorded, secondsByID[id] = true, uint32(silence/time.Second)
 			graceMilliseconds := uint32(max(lease.graceEnd-current.serviceTime, 0).Milliseconds())
 			command.Sessions = append(command.Sessions, &wire.SessionSilences_Silence{Id: id, Seconds: secondsByID[id], GraceMs: graceMilliseconds})
 		}
 	}
 	current.mutex.Unlock()
-	if current.recordedSilences != nil && maps.Equal(secondsByID, current.recordedSilences) {
+	if current.recordedSilences != nil && command.IsTermShort == current.isShortTermRecorded && maps.Equal(secondsByID, current.recordedSilences) {
 		return nil
 	}
 	current.recordedSilences = nil
 	if err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{SetSessionSilences: command}).err; err != nil {
 		return errcode.New(errcode.Unavailable, "record session silences: %v", err)
 	}
-	current.recordedSilences = secondsByID
+	current.recordedSilences, current.isShortTermRecorded = secondsByID, command.IsTermShort
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	for id, lease := range current.sessions {

@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -77,23 +76,30 @@ func TestGracePeriodIsNotRepeated(t *testing.T) {
 }
 
 func TestSilentSessionEndsOnTimeDespiteLeaderChanges(t *testing.T) {
-	for name, termDurations := range map[string][]time.Duration{
-		"one change":  {14 * time.Second},
-		"short terms": slices.Repeat([]time.Duration{2 * time.Second}, 15),
-	} {
-		t.Run(name, func(t *testing.T) {
-			runGroup(t, cluster.Options{}, func(g *testGroup) {
-				g.openSession()
-				for _, duration := range termDurations {
-					time.Sleep(duration)
-					g.replaceLeader()
-				}
-				time.Sleep(3 * time.Second)
-				ids := g.getLiveSessions().Ids
-				knownbug.ExpectFailure(g, "rec5", func(t require.TestingT) { require.Empty(t, ids) })
-			})
-		})
-	}
+	runGroup(t, cluster.Options{}, func(g *testGroup) {
+		g.openSession()
+		time.Sleep(14 * time.Second)
+		g.replaceLeader()
+		time.Sleep(3 * time.Second)
+		ids := g.getLiveSessions().Ids
+		knownbug.ExpectFailure(g, "rec5", func(t require.TestingT) { require.Empty(t, ids) })
+	})
+}
+
+func TestShortTermsEndOnlySilentSessions(t *testing.T) {
+	runGroup(t, cluster.Options{}, func(g *testGroup) {
+		g.openSession()
+		renewed := g.openSession()
+		for term := range 15 {
+			time.Sleep(2 * time.Second)
+			if term%2 == 0 {
+				mustCall(g, alice, wire.RenewSession, renewed)
+			}
+			g.replaceLeader()
+		}
+		time.Sleep(3 * time.Second)
+		require.Equal(g, []uint64{renewed.Id}, g.getLiveSessions().Ids)
+	})
 }
 
 func TestLateRenewalOutlastsLeaderChange(t *testing.T) {
