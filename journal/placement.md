@@ -85,3 +85,17 @@ take groups, and at least 64. `TestRepairRateGrowsWithServerCount` runs the plan
 
 Three is the minimum, since each survivor must copy 2.7 groups. A limit per target was not needed: choosing the least loaded server already
 spreads the moves. The model ignores the sources' bandwidth and the network between racks.
+
+## Unequal servers
+
+Balance by number filled the smallest server first. Each server now has its capacity in the map, and the planner lowers the sum of load² / capacity, which for equal servers
+gives the moves that it gave before. Nine servers of 10 to 40 TB end within 2 groups of their shares of 3,072 copies (`TestGroupsFollowCapacities`).
+
+| Option | Result |
+| --- | --- |
+| Balance the free bytes | Not built. They change with every write and with garbage, so groups would never rest. Groups are equally large anyway. |
+| Take the capacities from the heartbeats alone | Not built. A new leader has none at first, and would balance by number. |
+| **Record them in the map, with a tolerance of 5%** | Chosen. |
+
+The first version followed a lower capacity after one eviction delay. The test of a hung drive showed that this moves groups off a server that has just repaired them on its other
+drives, so it now waits 30 delays. A larger server also gets more requests; nothing balances those.
