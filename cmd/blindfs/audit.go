@@ -49,6 +49,7 @@ in the same atomic step as its change or, for the trash, just before it.`,
 	command.Flags().StringVar(&volume, "volume", "", "print only the entries of the volume with this `name`")
 	command.Flags().Uint64Var(&sequence, "after", 0, "start after the entry with this `sequence` number")
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object per line")
+	command.AddCommand(newAuditFilesCommand(app))
 	return command
 }
 

@@ -1826,8 +1826,10 @@ type NamespaceCommand struct {
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// With a link or rename, from feature level 2 on: one for each regular file that gets a name.
 	NamedContents []*NamedContents `protobuf:"bytes,71,rep,name=named_contents,json=namedContents,proto3" json:"named_contents,omitempty"`
-	// Set with each change from feature level 3 on. One that can remove an entry then has service_time_ns too.
+	// Set with each change from feature level 3 on, together with service_time_ns and author.
 	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	// The device to which the file audit attributes the change.
+	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
 	UntrashedVersion uint64 `protobuf:"varint,84,opt,name=untrashed_version,json=untrashedVersion,proto3" json:"untrashed_version,omitempty"`
 	// With purge_trash: the number of initial shards.
@@ -1964,6 +1966,13 @@ func (x *NamespaceCommand) GetHasTrash() bool {
 		return x.HasTrash
 	}
 	return false
+}
+
+func (x *NamespaceCommand) GetAuthor() *FileAuditDevice {
+	if x != nil {
+		return x.Author
+	}
+	return nil
 }
 
 func (x *NamespaceCommand) GetUntrashedVersion() uint64 {
@@ -3119,7 +3128,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8e\b\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8e\b\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3320,7 +3329,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xee\b\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xa0\t\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
@@ -3333,7 +3342,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x10set_trash_policy\x18R \x01(\v2\x1e.blindfs.SetTrashPolicyRequestH\x00R\x0esetTrashPolicy\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
 	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
-	"\thas_trash\x18S \x01(\bR\bhasTrash\x12+\n" +
+	"\thas_trash\x18S \x01(\bR\bhasTrash\x120\n" +
+	"\x06author\x18Z \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12+\n" +
 	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
 	"\vshard_count\x18U \x01(\rR\n" +
 	"shardCount\x1a\x86\x01\n" +
@@ -3441,7 +3451,8 @@ var file_namespace_proto_goTypes = []any{
 	(*FileState)(nil),                            // 39: blindfs.FileState
 	(*OperationID)(nil),                          // 40: blindfs.OperationID
 	(*OwnReadLeases)(nil),                        // 41: blindfs.OwnReadLeases
-	(*ContentsHistory)(nil),                      // 42: blindfs.ContentsHistory
+	(*FileAuditDevice)(nil),                      // 42: blindfs.FileAuditDevice
+	(*ContentsHistory)(nil),                      // 43: blindfs.ContentsHistory
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
@@ -3479,26 +3490,27 @@ var file_namespace_proto_depIdxs = []int32{
 	37, // 32: blindfs.NamespaceCommand.begin_restore:type_name -> blindfs.NamespaceCommand.TrashRecords
 	27, // 33: blindfs.NamespaceCommand.set_trash_policy:type_name -> blindfs.SetTrashPolicyRequest
 	23, // 34: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
-	42, // 35: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
-	25, // 36: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
-	25, // 37: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
-	0,  // 38: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	4,  // 39: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	4,  // 40: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	5,  // 41: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	4,  // 42: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	4,  // 43: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	4,  // 44: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	5,  // 45: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	5,  // 46: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	4,  // 47: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	5,  // 48: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	3,  // 49: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	42, // 35: blindfs.NamespaceCommand.author:type_name -> blindfs.FileAuditDevice
+	43, // 36: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	25, // 37: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
+	25, // 38: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
+	0,  // 39: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	4,  // 40: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	4,  // 41: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	5,  // 42: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	4,  // 43: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	4,  // 44: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	4,  // 45: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	5,  // 46: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	5,  // 47: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	4,  // 48: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	5,  // 49: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	3,  // 50: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -3508,6 +3520,7 @@ func file_namespace_proto_init() {
 	}
 	file_common_proto_init()
 	file_file_proto_init()
+	file_file_audit_proto_init()
 	file_read_lease_proto_init()
 	file_shard_proto_init()
 	file_namespace_proto_msgTypes[14].OneofWrappers = []any{

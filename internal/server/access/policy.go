@@ -267,6 +267,7 @@ func listRules() []rule {
 		newRoleRule(wire.ListTrash, reader),
 		newRoleRule(wire.PurgeTrash, admin),
 		newRoleRule(wire.SetTrashPolicy, admin),
+		newRoleRule(wire.ReadFileAudit, admin),
 
 		newRoleRule(wire.CreateInvitation, admin),
 		newRevocationRule(wire.ListInvitations),

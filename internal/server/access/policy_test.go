@@ -170,6 +170,9 @@ func listProbes(volume uint64) []probe {
 		newDeviceProbe(wire.SetTrashPolicy, volume, func(proof []byte) *wire.SetTrashPolicyRequest {
 			return &wire.SetTrashPolicyRequest{Volume: volume, DeviceProof: proof}
 		}),
+		newDeviceProbe(wire.ReadFileAudit, volume, func(proof []byte) *wire.ReadFileAuditRequest {
+			return &wire.ReadFileAuditRequest{Volume: volume, DeviceProof: proof}
+		}),
 		newProbe(wire.SetSnapshotSchedule, volumeAdministrator, &wire.SnapshotSchedule{Volume: volume}),
 		newProbe(wire.PlaceHold, volumeAdministrator, &wire.PlaceHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
 		newProbe(wire.ReleaseHold, volumeAdministrator, &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),

@@ -52,6 +52,9 @@ type shardLeader struct {
 	freezeTimes map[uint64]time.Time
 	// thawTimes has the times at which this leader has recently ended a freeze by itself.
 	thawTimes []time.Time
+	// auditCursor is nil between the passes of expireFileAudit, the last of which ended at auditExpiryTime.
+	auditCursor     []byte
+	auditExpiryTime time.Time
 }
 
 func (s *Server) leadShard(ctx context.Context, replica *shard) {
@@ -67,6 +70,7 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("purge volumes", leader.purgeVolumes)
 	startTask("clean sessions", leader.cleanSessions)
 	startTask("sweep files", leader.sweepFiles)
+	startTask("expire file audit", leader.expireFileAudit)
 	startTask("trim feed", leader.trimFeed)
 	startTask("thaw volumes", leader.thawVolumes)
 	startTask("enable stripe records", leader.enableStripeRecords)

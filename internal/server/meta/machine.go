@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
@@ -49,6 +50,8 @@ const (
 	kindImportWindow      commandKind = 0x3a // wire.ImportWindowRequest
 
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
+	kindRecordFileAudit     commandKind = 0x3c // wire.RecordFileAuditRequest
+	kindExpireFileAudit     commandKind = 0x3d // wire.ExpireFileAuditCommand
 	kindRepair              commandKind = 0x3f // wire.RepairCommand
 
 	// Kinds from this one on belong to package namespace.
@@ -154,6 +157,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.AnnounceMode)
 	case kindMarkTrash:
 		return applyMessage(payload, batch.MarkTrash)
+	case kindRecordFileAudit:
+		return applyMessage(payload, func(request *wire.RecordFileAuditRequest) error { return fileaudit.ApplyRecords(tx, request, hasInode) })
+	case kindExpireFileAudit:
+		return applyMessage(payload, func(command *wire.ExpireFileAuditCommand) error { return fileaudit.ApplyExpiry(tx, command) })
 	case kindRepair:
 		return applyMessage(payload, batch.Repair)
 	case kindPin:

@@ -52,6 +52,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
@@ -74,6 +75,7 @@ type Server struct {
 	node      *consensus.Node
 	features  *cluster.FeatureGate
 	gate      *access.Gate
+	fileAudit *fileaudit.Recorder
 	router    *routing.Router
 	// shards has an element for each group of node but the cluster group. getShard reads it.
 	shards      [topology.MaxGroupCount]*shard
@@ -266,6 +268,7 @@ func (s *Server) registerServices() {
 		GetLeaseKeeper: func(shard uint32) *readlease.Keeper { return s.getShard(shard).leases },
 	})
 	s.registerHandlers()
+	s.registerFileAudit()
 	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)
 	s.rpcServer.EnableMetaDelivery(s.router.CheckCaller)
 	s.node.ForEachGroup(s.addShard)
@@ -345,6 +348,7 @@ func (s *Server) Failed() <-chan error { return s.failed }
 
 // Close stops the server and waits for its goroutines. It can be called more than once.
 func (s *Server) Close() error {
+	s.fileAudit.Close()
 	s.cancel()
 	s.rpcServer.Close()
 	err := s.node.Close()

@@ -34,6 +34,7 @@ type Process struct {
 	node interface {
 		Failed() <-chan error
 		GetMetaAddresses() []string
+		DrainFileAudit()
 		Close() error
 	}
 	cancel context.CancelFunc
@@ -113,5 +114,6 @@ func (p *Process) Failed() <-chan error { return p.node.Failed() }
 func (p *Process) Close() error {
 	p.cancel()
 	p.tasks.Wait()
+	p.node.DrainFileAudit()
 	return p.node.Close()
 }

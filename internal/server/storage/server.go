@@ -45,6 +45,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/storage/drive"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 )
@@ -58,6 +59,7 @@ type Server struct {
 	meta      *metaclient.Client
 	address   string
 	gate      *access.Gate
+	fileAudit *fileaudit.Recorder
 	// executors run the puts and gets, and the callbacks of the drives' logs.
 	executors []*executor.Executor
 	// forwardPools has one pool on each executor, for a share of the peers. They keep forwarded puts from delaying repair.
@@ -164,6 +166,7 @@ func Start(config Config) (*Server, error) {
 	s.closeOnce = sync.OnceValue(s.close)
 
 	s.gate = access.NewGate(s.rpcServer, s.readAccess, config.Logger)
+	s.registerFileAudit()
 	s.gate.LoadRevocations(config.FS, store.ListDirectories)
 	s.tasks.Go(func() { s.gate.Run(s.ctx) })
 	wire.RefreshStorageAccess.Handle(s.rpcServer, s.gate.HandleRefresh)
@@ -274,6 +277,7 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) close() error {
+	s.fileAudit.Close()
 	s.cancel()
 	s.rpcServer.Close()
 	s.tasks.Wait()

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"time"
 
@@ -113,6 +115,28 @@ func (w *auditWriter) appendEntry(entry *wire.AuditEntry) {
 	}
 	entry.Sequence, entry.TimeNs, entry.Caller, entry.CallerMember = auditSequence.add(w.Writer, 1), w.time.UnixNano(), w.caller, w.callerMember
 	w.Writer.Set(encodeIDKey(prefixAuditEntry, entry.Sequence), wire.MustMarshal(entry))
+}
+
+// DescribeDevice returns the names that volume, or else its enrolment, gives the holder of a certificate. A device without either has none.
+func DescribeDevice(reader kv.Reader, volume uint64, principal string) *wire.FileAuditDevice {
+	deviceKey := decodePrincipal(principal)
+	if len(principal) != 2*ed25519.PublicKeySize || len(deviceKey) != ed25519.PublicKeySize {
+		return &wire.FileAuditDevice{Principal: principal, MemberName: principal} // It administers the cluster.
+	}
+	approval := findApproval(reader, volume, deviceKey)
+	if approval == nil {
+		for _, enrolment := range listEnrolments(reader, getPersonName(reader, deviceKey)) {
+			if bytes.Equal(enrolment.DeviceKey, deviceKey) {
+				approval = enrolment
+			}
+		}
+	}
+	if approval == nil { // A group can have a device that is not enrolled.
+		for _, group := range listDeviceGroups(reader, deviceKey) {
+			approval = cmp.Or(approval, findApproval(reader, findVolumeByName(reader, group.name).GetId(), deviceKey))
+		}
+	}
+	return &wire.FileAuditDevice{Principal: principal, MemberName: approval.GetMemberName(), DeviceName: approval.GetDeviceName()}
 }
 
 func (s *service) handleReadAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadAuditRequest) (*wire.ReadAuditResponse, error) {

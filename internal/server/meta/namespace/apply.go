@@ -96,11 +96,13 @@ func applyChange(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCom
 		if err := tree.checkUntrashed(request.GetLink()); err != nil {
 			return result{err: err} // The operation stays pending.
 		}
+		auditRecords := tree.listAuditRecords()
 		if err = cmp.Or(tree.checkFirstLinks(namedContents), tree.checkRequiredGenerations(request, namedContents), tree.checkReplacement(request, namedContents)); err == nil {
 			outcome.View, changedInodes, err = executeUnlessLeased(tx, entry, command)
 		}
 		if err == nil {
 			tree.raiseMinContents(namedContents)
+			tree.addAuditRecords(auditRecords)
 		}
 		if _, isLeased := errors.AsType[*readlease.ConflictError](err); isLeased {
 			return result{err: err} // The operation stays pending.

@@ -83,7 +83,7 @@ func (s *service) proposeCommand(ctx context.Context, shard uint32, command *wir
 	return applied.(result), applied.(result).err
 }
 
-func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
+func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *wire.ChangeNamespaceRequest) (*wire.InodeView, error) {
 	if err := validateChange(request); err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (s *service) changeNamespace(ctx context.Context, _ rpc.Peer, request *wire
 		return nil, err
 	}
 	command := &wire.NamespaceCommand{Command: &wire.NamespaceCommand_Change{Change: request}, NamedContents: namedContents}
-	if err := s.prepareTrash(ctx, command); err != nil {
+	if err := cmp.Or(s.prepareTrash(ctx, command), s.prepareFileAudit(peer, command)); err != nil {
 		return nil, err
 	}
 	shard := s.getVolumeShard(request.Volume)

@@ -25,14 +25,8 @@ func (s *service) prepareTrash(ctx context.Context, command *wire.NamespaceComma
 		}
 	}
 	command.HasTrash = s.features.HasLevel(format.FeatureLevel3)
-	switch {
-	case restoredID != 0:
+	if restoredID != 0 {
 		command.UntrashedVersion, err = s.untrashContents(ctx, request.Volume, restoredID)
-	case command.HasTrash && (request.GetRemove() != nil || request.GetRename() != nil || request.GetLink().GetReplace()):
-		// The access gate admits no request while this replica of the cluster group is more than seconds behind.
-		var now cleanupTime
-		now, err = readCleanupTime(s.node.Group(format.ClusterGroup).ReadLocal)
-		command.ServiceTimeNs = int64(now.serviceTime)
 	}
 	return err
 }

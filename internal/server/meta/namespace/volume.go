@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -25,7 +26,7 @@ func encodeVolumePrefix(prefix byte, volume uint64) []byte {
 // cursor is nil for the first batch, and next is nil after the last.
 func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 	var keys [][]byte
-	for _, kind := range []byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord, prefixTrashSnapshot} {
+	for _, kind := range append([]byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord, prefixTrashSnapshot}, fileaudit.VolumePrefixes...) {
 		start := encodeVolumePrefix(kind, volume)
 		end := kv.GetPrefixEnd(start)
 		if bytes.Compare(cursor, start) > 0 {

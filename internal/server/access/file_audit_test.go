@@ -1,0 +1,183 @@
+package access_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+)
+
+func (f *firm) openPaths(device *client.Client) *vfs.Volume {
+	volume, err := vfs.NewClient(device, volumeName).Volume(f.Context(), "")
+	require.NoError(f, err)
+	return volume
+}
+
+// readFileAudit returns a sorted line for each record whose action is one of actions.
+func (f *firm) readFileAudit(filter vfs.FileAuditFilter, actions ...string) (lines []string) {
+	records, err := f.openPaths(f.administrator).ReadFileAudit(f.Context(), filter)
+	require.NoError(f, err)
+	for _, record := range records {
+		if slices.Contains(actions, record.Action) {
+			lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(record.Member, record.Action, record.PreviousPath, record.Path, record.SnapshotName)), " "))
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func (f *firm) readPath(volume *vfs.Volume, path string) {
+	_, err := volume.ReadFile(f.Context(), path)
+	require.NoError(f, err)
+}
+
+func TestFileAuditOutlivesFilesAndMembers(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, alice, bob, administrator := f.Context(), f.openPaths(f.alice), f.openPaths(f.bob), f.openPaths(f.administrator)
+		require.NoError(f, administrator.SetTrashPolicy(ctx, vfs.TrashPolicy{MaxEntryCount: 1, MaxBytes: 1 << 20}))
+		require.NoError(f, alice.MkdirAll(ctx, "/cases/old", 0o755))
+		for _, path := range []string{"/cases/old/brief", "/cases/draft", "/cases/final", "/unread"} {
+			require.NoError(f, alice.WriteFile(ctx, path, []byte("text"), 0o644))
+		}
+		f.readPath(bob, "/cases/old/brief")
+		f.readPath(bob, "/cases/final")
+		_, err := bob.Stat(ctx, "/unread")
+		require.NoError(f, err)
+		require.ErrorIs(f, bob.Remove(ctx, "/cases"), errcode.NotEmpty)
+		require.NoError(f, alice.Rename(ctx, "/cases/draft", "/cases/final"))
+		require.NoError(f, alice.RemoveAll(ctx, "/cases/old"))
+		require.NoError(f, alice.Rename(ctx, "/cases", "/closed"))
+		require.NoError(f, f.administrator.RemoveFromGroup(ctx, groupName, []string{"bob"}))
+		require.NoError(f, f.administrator.RotateKey(ctx, volumeName))
+		time.Sleep(time.Minute) // The removed inodes are reclaimed.
+
+		actions := []string{"read", "rename", "remove"}
+		require.Equal(f, []string{"bob read /closed/final", "bob read /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, actions...))
+		require.Equal(f, []string{"alice remove /closed/old", "alice remove /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/old/"}, actions[1:]...))
+		require.Equal(f, []string{"alice remove /closed/final", "alice rename /closed/draft /closed/final"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/final"}, actions[1:]...))
+		require.Empty(f, f.readFileAudit(vfs.FileAuditFilter{Path: "/close"}, actions...))
+		_, err = alice.ReadFileAudit(ctx, vfs.FileAuditFilter{})
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+	})
+}
+
+func TestFileAuditHasOneRecordPerHour(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		bob := f.openPaths(f.bob)
+		require.NoError(f, f.openPaths(f.alice).WriteFile(f.Context(), "/brief", []byte("text"), 0o644))
+		for range 2 {
+			f.readPath(bob, "/brief")
+			f.readPath(bob, "/brief")
+			for _, node := range f.cluster.GetNodes() {
+				node.SetClockOffset(time.Hour)
+			}
+		}
+		require.Equal(f, []string{"bob read /brief", "bob read /brief"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read"))
+		require.Len(f, f.readFileAudit(vfs.FileAuditFilter{Member: "bob", Since: time.Now().Add(time.Hour + time.Minute)}, "read"), 1)
+	})
+}
+
+func TestFileAuditHasSnapshotReadsAndLeases(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, alice := f.Context(), f.openPaths(f.alice)
+		require.NoError(f, alice.WriteFile(ctx, "/brief", []byte("text"), 0o644))
+		require.NoError(f, f.openPaths(f.administrator).CreateSnapshot(ctx, "monday"))
+		snapshot, err := f.openPaths(f.bob).OpenSnapshot(ctx, "monday")
+		require.NoError(f, err)
+		f.readPath(snapshot, "/brief")
+		require.Contains(f, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read"), "bob read /brief monday")
+
+		leasing := openVolume(f.T, f.bob)
+		startTime := time.Now()
+		leasing.EnableReadLeases(func() time.Duration { return time.Since(startTime) })
+		info, err := leasing.Lookup(ctx, format.RootID, "brief")
+		require.NoError(f, err)
+		for range 10 {
+			_, err = readFile(f.T, leasing, info.ID)
+			require.NoError(f, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(f, []string{"bob lease /brief"}, f.readFileAudit(vfs.FileAuditFilter{}, "lease"))
+	})
+}
+
+// A modified client that knows a write ID needs no metadata server.
+func TestFileAuditHasGetWithoutLookup(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		alice := openVolume(f.T, f.alice)
+		file := createFile(f.T, alice, "brief", []byte("text"))
+		record, err := f.alice.FetchVolume(f.Context(), volumeName)
+		require.NoError(f, err)
+		for _, id := range []format.FileID{file, {1, 2, 3}} {
+			request := &wire.GetRequest{Ranges: []*wire.FragmentRange{{Volume: record.Id, File: id[:], WriteId: make([]byte, format.IDSize), BlockCount: 1}}}
+			_, _ = wire.Get.Call(f.Context(), f.bob.Pool(), f.cluster.Storage[0].GetAddress(), request)
+		}
+		require.Equal(f, []string{"bob read /brief"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read"), "an ID of no file adds no record")
+	})
+}
+
+func TestFileAuditAttributesQueuedOperationToItsSubmitter(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		f.cluster.Net.SetHostFaults("bob", simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 20 * time.Millisecond})
+		require.NoError(f, f.openPaths(f.alice).WriteFile(ctx, "/log", nil, 0o644))
+		var appenders sync.WaitGroup
+		endTime := time.Now().Add(time.Second)
+		for _, device := range []*client.Client{f.alice, f.addToGroup("carol"), f.bob} {
+			file, err := f.openPaths(device).OpenFile(ctx, "/log", os.O_WRONLY|os.O_APPEND, 0)
+			require.NoError(f, err)
+			appenders.Go(func() {
+				for ; time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+					_, err := file.WriteString("record")
+					assert.NoError(f, err)
+				}
+				assert.NoError(f, file.Close())
+			})
+		}
+		appenders.Wait()
+		require.Equal(f, []string{"alice change /log", "bob change /log", "carol change /log"}, f.readFileAudit(vfs.FileAuditFilter{}, "change"))
+		require.NotEmpty(f, f.readFileAudit(vfs.FileAuditFilter{}, "combine"))
+	})
+}
+
+func TestFileAuditSurvivesCrashes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithFirm(t, func(f *firm) {
+		ctx, alice, bob := f.Context(), f.openPaths(f.alice), f.openPaths(f.bob)
+		for _, path := range []string{"/early", "/late", "/removed"} {
+			require.NoError(f, alice.WriteFile(ctx, path, []byte("text"), 0o644))
+		}
+		restartNodes := func(nodes []*simcluster.Node) {
+			for _, node := range nodes {
+				node.Crash()
+			}
+			time.Sleep(time.Minute)
+			for _, node := range nodes {
+				node.Start()
+			}
+			time.Sleep(30 * time.Second)
+		}
+		f.readPath(bob, "/early")
+		time.Sleep(2 * wire.FileAuditDelay)
+		require.NoError(f, bob.Remove(ctx, "/removed"))
+		restartNodes(f.cluster.GetNodes())
+		f.readPath(bob, "/late")
+		restartNodes(f.cluster.Meta) // The storage server keeps its record until the shard returns.
+		require.Equal(f, []string{"bob read /early", "bob read /late", "bob remove /removed"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read", "remove"))
+	})
+}

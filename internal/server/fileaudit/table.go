@@ -1,0 +1,288 @@
+package fileaudit
+
+// Each device has its own sequence of records in a volume, so that its limit erases no other's. A name lasts as long as any
+// record of its file, or of a file that was removed from its directory.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+// Key prefixes in a shard. A device is the first 16 bytes of the SHA-256 of its principal.
+const (
+	prefixRecord byte = 0x60 + iota // volume, device, service hour, hour, file, action, snapshot -> wire.FileAuditRecord
+	prefixDevice                    // volume, device -> wire.FileAuditDevice
+	prefixName                      // volume, file -> wire.FileAuditName
+)
+
+// VolumePrefixes has the first bytes of the keys that continue with a volume's ID, in ascending order.
+var VolumePrefixes = []byte{prefixRecord, prefixDevice, prefixName}
+
+const (
+	// Retention is in service time.
+	Retention = 90 * 24 * time.Hour
+	// MaxDeviceRecords limits the records of one device in one volume.
+	MaxDeviceRecords = 1 << 20
+
+	deviceKeySize = 1 + 8 + 16
+	// maxExpiredRecords bounds one command, and maxCheckedDevices one read.
+	maxExpiredRecords = 1024
+	maxCheckedDevices = 256
+	maxPrincipalSize  = 1024
+)
+
+func encodeVolumeKey(prefix byte, volume uint64, suffix []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{prefix}, volume), suffix...)
+}
+
+func replacePrefix(prefix byte, key []byte) []byte { return slices.Concat([]byte{prefix}, key[1:]) }
+
+// Writer changes the records of one device in one volume. The caller must call Flush.
+type Writer struct {
+	tx        kv.Writer
+	volume    uint64
+	deviceKey []byte
+	device    *wire.FileAuditDevice
+	// maxRecordCount is MaxDeviceRecords, except in tests.
+	maxRecordCount uint64
+}
+
+// NewWriter takes the principal of author, and those of its names that are known.
+func NewWriter(tx kv.Writer, volume uint64, author *wire.FileAuditDevice) *Writer {
+	hash := sha256.Sum256([]byte(author.GetPrincipal()))
+	w := openWriter(tx, encodeVolumeKey(prefixDevice, volume, hash[:16]))
+	w.device.Principal = author.GetPrincipal()
+	w.device.MemberName, w.device.DeviceName = cmp.Or(author.GetMemberName(), w.device.MemberName), cmp.Or(author.GetDeviceName(), w.device.DeviceName)
+	return w
+}
+
+func openWriter(tx kv.Writer, deviceKey []byte) *Writer {
+	device := cmp.Or(wire.DecodeStored[wire.FileAuditDevice](tx.Get(deviceKey)), &wire.FileAuditDevice{})
+	return &Writer{tx: tx, volume: binary.BigEndian.Uint64(deviceKey[1:]), deviceKey: deviceKey, device: device, maxRecordCount: MaxDeviceRecords}
+}
+
+// AddRecord ignores a record if the same hour has an equal one. That of a removal also sets the name of its file.
+func (w *Writer) AddRecord(record *wire.FileAuditRecord, serviceTime time.Duration) {
+	key := binary.BigEndian.AppendUint32(replacePrefix(prefixRecord, w.deviceKey), uint32(serviceTime/time.Hour))
+	key = binary.BigEndian.AppendUint32(key, uint32(record.TimeNs/int64(time.Hour)))
+	key = binary.AppendUvarint(append(append(key, record.File...), byte(record.Action)), record.Snapshot)
+	if w.tx.Get(key) == nil {
+		w.tx.Set(key, wire.MustMarshal(record))
+		w.updateName(record.File, func(name *wire.FileAuditName) { name.ReferenceCount++ })
+		if w.device.RecordCount++; w.device.RecordCount == 1 || bytes.Compare(key, w.device.FirstKey) < 0 {
+			w.device.FirstKey = key
+		}
+	}
+	if record.Action == wire.FileAuditRecord_REMOVE {
+		var previousParent []byte
+		w.updateName(record.Parent, func(name *wire.FileAuditName) { name.ReferenceCount++ })
+		w.updateName(record.File, func(name *wire.FileAuditName) {
+			previousParent, name.Parent, name.SealedName = name.Parent, record.Parent, record.SealedName
+		})
+		w.releaseName(previousParent)
+	}
+}
+
+func (w *Writer) updateName(file []byte, update func(*wire.FileAuditName)) {
+	key := encodeVolumeKey(prefixName, w.volume, file)
+	name := cmp.Or(wire.DecodeStored[wire.FileAuditName](w.tx.Get(key)), &wire.FileAuditName{})
+	if update(name); name.ReferenceCount > 0 {
+		w.tx.Set(key, wire.MustMarshal(name))
+	} else {
+		w.tx.Delete(key)
+	}
+}
+
+// releaseName accepts an empty file, and one whose name the purge of the volume has deleted.
+func (w *Writer) releaseName(file []byte) {
+	for len(file) > 0 {
+		var parent []byte
+		w.updateName(file, func(name *wire.FileAuditName) {
+			if name.ReferenceCount = max(name.ReferenceCount, 1) - 1; name.ReferenceCount == 0 {
+				parent = name.Parent
+			}
+		})
+		file = parent
+	}
+}
+
+// eraseRecords erases up to limit of the oldest records whose keys precede end, and returns the latest of their times.
+func (w *Writer) eraseRecords(end []byte, limit int) (erasedCount int, timeNs int64) {
+	var keys [][]byte
+	var records []*wire.FileAuditRecord
+	if w.device.RecordCount == 0 || limit == 0 || bytes.Compare(w.device.FirstKey, end) >= 0 {
+		return 0, 0
+	}
+	w.tx.Scan(w.device.FirstKey, end, func(key, value []byte) bool {
+		keys, records = append(keys, key), append(records, wire.DecodeStored[wire.FileAuditRecord](value))
+		return len(keys) < limit
+	})
+	for index, key := range keys {
+		w.tx.Delete(key)
+		w.releaseName(records[index].File)
+		w.device.FirstKey, timeNs = key, max(timeNs, records[index].TimeNs)
+	}
+	if w.device.RecordCount -= min(w.device.RecordCount, uint64(len(keys))); len(keys) < limit {
+		w.device.FirstKey = end
+	}
+	return len(keys), timeNs
+}
+
+// Flush evicts the device's oldest records beyond its limit, and stores its header.
+func (w *Writer) Flush() {
+	if device := w.device; device.RecordCount > w.maxRecordCount {
+		erasedCount, timeNs := w.eraseRecords(kv.GetPrefixEnd(replacePrefix(prefixRecord, w.deviceKey)), int(device.RecordCount-w.maxRecordCount))
+		device.EvictedCount, device.EvictedTimeNs = device.EvictedCount+uint64(erasedCount), max(device.EvictedTimeNs, timeNs)
+	}
+	if w.device.RecordCount > 0 {
+		w.tx.Set(w.deviceKey, wire.MustMarshal(w.device))
+	} else if w.tx.Get(w.deviceKey) != nil {
+		w.tx.Delete(w.deviceKey)
+	}
+}
+
+// ValidateRequest accepts the records that a Recorder can send.
+func ValidateRequest(request *wire.RecordFileAuditRequest) error {
+	recordCount := 0
+	for _, batch := range request.Batches {
+		if size := len(batch.GetDevice().GetPrincipal()); size == 0 || size > maxPrincipalSize || len(batch.Records) == 0 {
+			return errcode.New(errcode.InvalidArgument, "batch has a principal of %d bytes and %d records, expected 1 to %d bytes and a record", size, len(batch.GetRecords()), maxPrincipalSize)
+		}
+		for _, record := range batch.Records {
+			if recordCount++; len(record.GetFile()) != format.IDSize || record.Action < wire.FileAuditRecord_READ || record.Action > wire.FileAuditRecord_RESEAL {
+				return errcode.New(errcode.InvalidArgument, "record has file %x and action %s, expected an ID and an access to contents", record.GetFile(), record.GetAction())
+			}
+		}
+	}
+	if recordCount == 0 || recordCount > wire.MaxFileAuditRecords {
+		return errcode.New(errcode.InvalidArgument, "request has %d records, expected 1 to %d", recordCount, wire.MaxFileAuditRecords)
+	}
+	return nil
+}
+
+// InodeFinder reports whether a snapshot of volume, or its live state for 0, has an inode.
+type InodeFinder func(reader kv.Reader, volume, snapshot uint64, file format.FileID) bool
+
+// ApplyRecords ignores the IDs of no file and of no snapshot, with which a reader could otherwise evict its own records.
+func ApplyRecords(tx kv.Writer, request *wire.RecordFileAuditRequest, hasInode InodeFinder) error {
+	if err := ValidateRequest(request); err != nil {
+		return err
+	}
+	for _, batch := range request.Batches {
+		w := NewWriter(tx, batch.Volume, batch.Device)
+		for _, sent := range batch.Records {
+			record, file := &wire.FileAuditRecord{File: sent.File, Action: sent.Action, TimeNs: sent.TimeNs}, format.FileID(sent.File)
+			if sent.Snapshot != 0 && hasInode(tx, batch.Volume, sent.Snapshot, file) {
+				record.Snapshot = sent.Snapshot
+			}
+			if record.Snapshot != 0 || tx.Get(encodeVolumeKey(prefixName, batch.Volume, sent.File)) != nil || hasInode(tx, batch.Volume, 0, file) {
+				w.AddRecord(record, time.Duration(request.ServiceTimeNs))
+			}
+		}
+		w.Flush()
+	}
+	return nil
+}
+
+func encodeHourKey(deviceKey []byte, serviceHour uint32) []byte {
+	return binary.BigEndian.AppendUint32(replacePrefix(prefixRecord, deviceKey), serviceHour)
+}
+
+// FindExpired checks some devices from cursor on, which is nil at first. command is nil if none has expired records, and next
+// is nil after the last device. Otherwise the caller applies command, and continues at next.
+func FindExpired(reader kv.Reader, cursor []byte, serviceTime time.Duration) (command *wire.ExpireFileAuditCommand, next []byte) {
+	if serviceTime < Retention {
+		return nil, nil
+	}
+	if cursor == nil {
+		cursor = []byte{prefixDevice}
+	}
+	serviceHour, checkedCount := uint32((serviceTime-Retention)/time.Hour), 0
+	var deviceKeys [][]byte
+	reader.Scan(cursor, []byte{prefixDevice + 1}, func(key, value []byte) bool {
+		if checkedCount++; checkedCount > maxCheckedDevices {
+			next = key
+		} else if bytes.Compare(wire.DecodeStored[wire.FileAuditDevice](value).FirstKey, encodeHourKey(key, serviceHour)) < 0 {
+			deviceKeys = append(deviceKeys, key)
+		}
+		return next == nil
+	})
+	if len(deviceKeys) == 0 {
+		return nil, next
+	}
+	return &wire.ExpireFileAuditCommand{DeviceKeys: deviceKeys, ServiceHour: serviceHour}, deviceKeys[0]
+}
+
+// ApplyExpiry erases up to maxExpiredRecords.
+func ApplyExpiry(tx kv.Writer, command *wire.ExpireFileAuditCommand) error {
+	remainingCount := maxExpiredRecords
+	for _, key := range command.DeviceKeys {
+		if len(key) != deviceKeySize || key[0] != prefixDevice {
+			return errcode.New(errcode.InvalidArgument, "%x is not the key of a device of the file audit", key)
+		}
+		w := openWriter(tx, key)
+		erasedCount, _ := w.eraseRecords(encodeHourKey(key, command.ServiceHour), remainingCount)
+		w.Flush()
+		if remainingCount -= erasedCount; remainingCount == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// Read answers a request. A page can be empty and have a successor.
+func Read(reader kv.Reader, request *wire.ReadFileAuditRequest) (*wire.ReadFileAuditResponse, error) {
+	if len(request.Files) > wire.MaxFileAuditRecords {
+		return nil, errcode.New(errcode.TooLarge, "request has %d files, limit %d", len(request.Files), wire.MaxFileAuditRecords)
+	}
+	response := &wire.ReadFileAuditResponse{}
+	for _, file := range request.Files {
+		if name := wire.DecodeStored[wire.FileAuditName](reader.Get(encodeVolumeKey(prefixName, request.Volume, file))); len(name.GetParent()) > 0 {
+			response.Names = append(response.Names, &wire.FileAuditName{File: file, Parent: name.Parent, SealedName: name.SealedName})
+		}
+	}
+	if len(request.Files) == 0 {
+		readRecords(reader, request, response)
+	}
+	return response, nil
+}
+
+func readRecords(reader kv.Reader, request *wire.ReadFileAuditRequest, response *wire.ReadFileAuditResponse) {
+	prefix := encodeVolumeKey(prefixRecord, request.Volume, nil)
+	var keys, values [][]byte
+	reader.Scan(slices.Concat(prefix, request.PageToken), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if len(keys) == wire.MaxFileAuditRecords {
+			response.NextPageToken = key[len(prefix):]
+			return false
+		}
+		keys, values = append(keys, key), append(values, value)
+		return true
+	})
+	var batch *wire.FileAuditBatch
+	var isSelected bool
+	for index, key := range keys {
+		if index == 0 || !bytes.HasPrefix(key, keys[index-1][:deviceKeySize]) {
+			batch = &wire.FileAuditBatch{Device: wire.DecodeStored[wire.FileAuditDevice](reader.Get(replacePrefix(prefixDevice, key[:deviceKeySize])))}
+			if isSelected = request.MemberName == "" || request.MemberName == batch.Device.GetMemberName(); isSelected {
+				response.Batches = append(response.Batches, batch)
+			}
+		}
+		if record := wire.DecodeStored[wire.FileAuditRecord](values[index]); isSelected && record.TimeNs >= request.MinTimeNs {
+			batch.Records = append(batch.Records, record)
+		}
+	}
+	if response.NextPageToken != nil && !isSelected { // The rest of that device's records are skipped.
+		if end := kv.GetPrefixEnd(keys[len(keys)-1][:deviceKeySize]); bytes.HasPrefix(end, prefix) {
+			response.NextPageToken = end[len(prefix):]
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package fileaudit
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+const testVolume = 7
+
+func runInTransaction(t *testing.T, test func(tx kv.Writer)) {
+	db, err := kv.Open(vfs.NewMem(), "db", kv.Options{MemoryBytes: 1 << 20})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	require.NoError(t, db.Store(1).Update(1, 1, test))
+}
+
+func newFileID(number int) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 8), uint64(number))
+}
+
+func addRecords(tx kv.Writer, member string, maxRecordCount uint64, serviceTime time.Duration, records ...*wire.FileAuditRecord) {
+	w := NewWriter(tx, testVolume, &wire.FileAuditDevice{Principal: member, MemberName: member})
+	w.maxRecordCount = maxRecordCount
+	for _, record := range records {
+		w.AddRecord(record, serviceTime)
+	}
+	w.Flush()
+}
+
+func newReads(first, count int) (records []*wire.FileAuditRecord) {
+	for index := range count {
+		records = append(records, &wire.FileAuditRecord{File: newFileID(first + index), Action: wire.FileAuditRecord_READ, TimeNs: int64(first + index)})
+	}
+	return records
+}
+
+func newRemoval(file, parent int) *wire.FileAuditRecord {
+	return &wire.FileAuditRecord{File: newFileID(file), Action: wire.FileAuditRecord_REMOVE, Parent: newFileID(parent), SealedName: []byte("name")}
+}
+
+func readMember(t *testing.T, reader kv.Reader, member string) (device *wire.FileAuditDevice, recordCount int) {
+	for request := (&wire.ReadFileAuditRequest{Volume: testVolume, MemberName: member}); ; {
+		page, err := Read(reader, request)
+		require.NoError(t, err)
+		for _, batch := range page.Batches {
+			device, recordCount = batch.Device, recordCount+len(batch.Records)
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == nil {
+			return device, recordCount
+		}
+	}
+}
+
+func TestDeviceEvictsOnlyItsOwnRecordsAndNoNameInUse(t *testing.T) {
+	runInTransaction(t, func(tx kv.Writer) {
+		const limit = 3 * wire.MaxFileAuditRecords
+		addRecords(tx, "reader", limit, 0, newReads(1, 1)...)
+		addRecords(tx, "flooder", limit, 0, newRemoval(1, 2), newRemoval(2, 3))
+		addRecords(tx, "flooder", limit, time.Hour, newReads(100, limit+10)...)
+
+		device, recordCount := readMember(t, tx, "flooder")
+		require.Equal(t, limit, recordCount)
+		require.Equal(t, []int64{12, 109}, []int64{int64(device.EvictedCount), device.EvictedTimeNs})
+		device, recordCount = readMember(t, tx, "reader")
+		require.Equal(t, 1, recordCount)
+		require.Zero(t, device.EvictedCount)
+		response, err := Read(tx, &wire.ReadFileAuditRequest{Volume: testVolume, Files: [][]byte{newFileID(1), newFileID(2), newFileID(3)}})
+		require.NoError(t, err)
+		require.Len(t, response.Names, 2, "the names of the file that was read and of its directory")
+	})
+}
+
+func TestExpiryLeavesNoKey(t *testing.T) {
+	runInTransaction(t, func(tx kv.Writer) {
+		expireRecords := func(serviceTime time.Duration) {
+			for cursor, more := []byte(nil), true; more; more = cursor != nil {
+				var command *wire.ExpireFileAuditCommand
+				if command, cursor = FindExpired(tx, cursor, serviceTime); command != nil {
+					require.NoError(t, ApplyExpiry(tx, command))
+				}
+			}
+		}
+		for index := range maxCheckedDevices + 1 {
+			addRecords(tx, string(rune(0x100+index)), MaxDeviceRecords, 0, newReads(1, 1)...)
+		}
+		addRecords(tx, "busy", MaxDeviceRecords, 0, append(newReads(1, 2*maxExpiredRecords), newRemoval(1, 2), newRemoval(1, 3), newRemoval(3, 4))...)
+		addRecords(tx, "busy", MaxDeviceRecords, 2*time.Hour, newReads(1, 1)...)
+
+		expireRecords(Retention)
+		_, recordCount := readMember(t, tx, "")
+		require.Equal(t, maxCheckedDevices+1+2*maxExpiredRecords+2+1, recordCount)
+		expireRecords(Retention + time.Hour)
+		_, recordCount = readMember(t, tx, "")
+		require.Equal(t, 1, recordCount)
+		expireRecords(Retention + 3*time.Hour)
+		tx.Scan([]byte{prefixRecord}, nil, func(key, _ []byte) bool {
+			t.Errorf("key %x remains", key)
+			return false
+		})
+	})
+}
+
+func FuzzCommands(f *testing.F) {
+	batch := &wire.FileAuditBatch{Volume: testVolume, Device: &wire.FileAuditDevice{Principal: "device"}, Records: newReads(1, 2)}
+	f.Add(wire.MustMarshal(&wire.RecordFileAuditRequest{Batches: []*wire.FileAuditBatch{batch}}), wire.MustMarshal(&wire.ExpireFileAuditCommand{DeviceKeys: [][]byte{{prefixDevice}}}))
+	f.Fuzz(func(t *testing.T, encodedRequest, encodedExpiry []byte) {
+		var request wire.RecordFileAuditRequest
+		var expiry wire.ExpireFileAuditCommand
+		if request.UnmarshalVTUnsafe(encodedRequest) != nil || expiry.UnmarshalVTUnsafe(encodedExpiry) != nil {
+			return
+		}
+		runInTransaction(t, func(tx kv.Writer) {
+			_ = ApplyRecords(tx, &request, func(kv.Reader, uint64, uint64, format.FileID) bool { return true })
+			_ = ApplyExpiry(tx, &expiry)
+			device, recordCount := readMember(t, tx, "")
+			require.GreaterOrEqual(t, uint64(recordCount), device.GetRecordCount())
+		})
+	})
+}

@@ -1,0 +1,111 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/namespace"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
+)
+
+// registerFileAudit follows the creation of the gate.
+func (s *Server) registerFileAudit() {
+	s.fileAudit = fileaudit.NewRecorder(fileaudit.Config{
+		Gate: s.gate, WallClock: s.config.WallClock, Logger: s.config.Logger,
+		GetShardCount: func() uint32 {
+			if s.features.HasLevelWithoutWaiting(format.FeatureLevel3) {
+				return s.config.ShardCount
+			}
+			return 0
+		},
+		Send: func(ctx context.Context, shard uint32, request *wire.RecordFileAuditRequest) error {
+			_, err := routing.Call(ctx, s.router, shard, wire.RecordFileAudit, request)
+			return err
+		},
+	})
+	s.rpcServer.SetAuthorizer(s.fileAudit)
+	wire.RecordFileAudit.Handle(s.rpcServer, s.handleRecordFileAudit)
+	wire.ReadFileAudit.Handle(s.rpcServer, s.handleReadFileAudit)
+}
+
+// DrainFileAudit precedes the Close of a clean stop.
+func (s *Server) DrainFileAudit() { s.fileAudit.Drain() }
+
+func (s *Server) getVolumeShard(volume uint64) *shard {
+	return s.getShard(format.GetVolumeShard(format.VolumeID(volume), s.config.ShardCount))
+}
+
+func (s *Server) handleRecordFileAudit(ctx context.Context, caller rpc.Peer, request *wire.RecordFileAuditRequest) (*wire.Empty, error) {
+	err := fileaudit.ValidateRequest(request)
+	if err == nil && caller.Role == rpc.RoleMeta {
+		err = s.router.CheckCaller(caller)
+	}
+	if err == nil {
+		err = s.features.RequireLevel(ctx, format.FeatureLevel3)
+	}
+	if err != nil {
+		return nil, err
+	}
+	target := s.getVolumeShard(request.Batches[0].Volume)
+	if err := target.group.CheckSpace(); err != nil { // The sender keeps the records.
+		return nil, err
+	}
+	err = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+		request.ServiceTimeNs = int64(cluster.GetServiceTime(reader))
+		for _, batch := range request.Batches {
+			if s.getVolumeShard(batch.Volume) != target {
+				return errcode.New(errcode.InvalidArgument, "volume %016x is not in shard %d", batch.Volume, target.Index)
+			}
+			batch.Device = cluster.DescribeDevice(reader, batch.Volume, batch.Device.Principal)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = proposeCommand[wire.Empty](ctx, target, kindRecordFileAudit, request)
+	}
+	return &wire.Empty{}, err
+}
+
+func (s *Server) handleReadFileAudit(ctx context.Context, _ rpc.Peer, request *wire.ReadFileAuditRequest) (*wire.ReadFileAuditResponse, error) {
+	if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+		return nil, err
+	}
+	return serveRead(ctx, s.getVolumeShard(request.Volume), request, fileaudit.Read)
+}
+
+// hasInode implements fileaudit.InodeFinder.
+func hasInode(live kv.Reader, volume, snapshot uint64, file format.FileID) bool {
+	reader, err := content.OpenSnapshot(live, format.VolumeID(volume), snapshot)
+	return err == nil && namespace.HasInode(reader, format.VolumeID(volume), file)
+}
+
+// expireFileAudit checks every device once per hour.
+func (l *shardLeader) expireFileAudit(ctx context.Context) (bool, error) {
+	if l.auditCursor == nil && time.Since(l.auditExpiryTime) < time.Hour {
+		return false, nil
+	}
+	serviceTime, err := readLocal(l.server.node.Group(format.ClusterGroup), cluster.GetServiceTime)
+	if err != nil {
+		return false, err
+	}
+	var next []byte
+	command, err := readLocal(l.group, func(reader kv.Reader) (command *wire.ExpireFileAuditCommand) {
+		command, next = fileaudit.FindExpired(reader, l.auditCursor, serviceTime)
+		return command
+	})
+	if err == nil && command != nil {
+		err = l.proposeStep(ctx, kindExpireFileAudit, command)
+	}
+	if err == nil {
+		l.auditCursor, l.auditExpiryTime = next, time.Now()
+	}
+	return next != nil, err
+}
