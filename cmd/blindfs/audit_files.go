@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,16 +62,25 @@ func newAuditFilesCommand(app *application) *cobra.Command {
 		Use:   "files [PATH] [--volume V] [--member NAME] [--since TIME] [--json]",
 		Short: "Print who has read, changed, renamed or removed a volume's files",
 		Long: `Files prints each device's first access of each kind to a file in every hour of the last 90 days, oldest
-first. PATH selects a file or a tree within the volume, even a removed one. It needs an administrator of the volume.`,
+first. PATH selects a file or a tree, even a removed one. It needs an administrator of the volume.`,
 		Example: "  blindfs audit files /brief.txt --volume legal\n  blindfs audit files --volume legal --member bob --since 2026-03-02T00:00:00Z --json",
 		Args:    cobra.MaximumNArgs(1),
-	}, func(command *cobra.Command, volume trashVolume, arguments []string) error {
-		if len(arguments) > 0 {
-			filter.Path = arguments[0]
-			if !strings.HasPrefix(filter.Path, "/") {
-				return errcode.New(errcode.InvalidArgument, "PATH is %q, expected one that starts with '/'; name the volume with --volume", filter.Path)
+		PreRunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return nil
 			}
-		}
+			target, err := parseLocation(arguments[0])
+			switch flag := command.Flag("volume"); {
+			case err != nil:
+				return err
+			case target.snapshotName != "" || flag.Changed && target.volumeName != "":
+				return errcode.New(errcode.InvalidArgument, "PATH is %q, expected no snapshot, and no volume beside --volume", arguments[0])
+			default:
+				filter.Path = target.path
+				return flag.Value.Set(cmp.Or(target.volumeName, flag.Value.String()))
+			}
+		},
+	}, func(command *cobra.Command, volume trashVolume, _ []string) error {
 		records, err := volume.ReadFileAudit(command.Context(), filter)
 		if err != nil {
 			return err

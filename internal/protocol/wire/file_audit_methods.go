@@ -8,8 +8,8 @@ import (
 
 // The methods on a volume's file audit, which its shard serves.
 var (
-	RecordFileAudit = rpc.NewMethod[RecordFileAuditRequest, Empty](250, "RecordFileAudit", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleStorage)
-	ReadFileAudit   = rpc.NewMethod[ReadFileAuditRequest, ReadFileAuditResponse](251, "ReadFileAudit", rpc.RoleMeta, rpc.RoleClient)
+	RecordFileAudit = rpc.NewMethod[RecordFileAuditRequest, Empty](260, "RecordFileAudit", rpc.RoleMeta, rpc.RoleMeta, rpc.RoleStorage)
+	ReadFileAudit   = rpc.NewMethod[ReadFileAuditRequest, ReadFileAuditResponse](261, "ReadFileAudit", rpc.RoleMeta, rpc.RoleClient)
 )
 
 const (
