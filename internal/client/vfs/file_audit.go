@@ -5,17 +5,22 @@ package vfs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
+
+var errDamagedListing = errcode.New(errcode.Corrupt, "a directory is damaged, so some paths are unknown; omit the path")
 
 // FileAuditFilter selects records. Its zero value selects all.
 type FileAuditFilter struct {
@@ -57,11 +62,17 @@ func (v *Volume) ReadFileAudit(ctx context.Context, filter FileAuditFilter) (res
 		return nil, err
 	}
 	names, snapshotNames, err := v.findAuditedNames(ctx, records)
-	if err != nil {
+	prefix := strings.TrimSuffix(path.Clean("/"+filter.Path), "/") + "/"
+	if err != nil && (prefix != "/" || !errors.Is(err, errDamagedListing)) { // A writer that damages a name hides only paths.
 		return nil, err
 	}
-	prefix := strings.TrimSuffix(path.Clean("/"+filter.Path), "/") + "/"
 	isSelected := func(filePath string) bool { return prefix == "/" || strings.HasPrefix(filePath+"/", prefix) }
+	wasSelected := map[format.FileID]bool{}
+	for _, record := range records {
+		if record.Entry.Name != "" && isSelected(names.buildPath(directoryName{record.Entry.Parent, record.Entry.Name})) {
+			wasSelected[record.File] = true
+		}
+	}
 	for _, record := range records {
 		described := newFileAuditRecord(record.Device, strings.ToLower(record.Action.String()), record.Time)
 		described.File, described.SnapshotID, described.SnapshotName = record.File, record.Snapshot, snapshotNames[record.Snapshot]
@@ -72,7 +83,7 @@ func (v *Volume) ReadFileAudit(ctx context.Context, filter FileAuditFilter) (res
 		case entryPath != "":
 			paths = []string{entryPath}
 		}
-		if index := slices.IndexFunc(paths, isSelected); index >= 0 || isSelected(described.PreviousPath) {
+		if index := slices.IndexFunc(paths, isSelected); index >= 0 || wasSelected[record.File] {
 			described.Path = paths[max(index, 0)]
 			result = append(result, described)
 		}
@@ -143,7 +154,8 @@ func (v *Volume) findAuditedNames(ctx context.Context, records []namespace.FileA
 			snapshotFiles[record.Snapshot] = append(snapshotFiles[record.Snapshot], record.File)
 		}
 	}
-	if err := cmp.Or(v.addListedNames(ctx, names, isAudited), v.addRemovedNames(ctx, names, files)); err != nil || len(snapshotFiles) == 0 {
+	listingErr := v.addListedNames(ctx, names, isAudited)
+	if err := cmp.Or(v.addRemovedNames(ctx, names, files), listingErr); err != nil || len(snapshotFiles) == 0 {
 		return names, nil, err
 	}
 	snapshots, err := v.tree.ListSnapshots(ctx)
@@ -164,12 +176,13 @@ func (v *Volume) findAuditedNames(ctx context.Context, records []namespace.FileA
 // addListedNames lists each level of the tree concurrently. It adds the directories, and the files in isAudited.
 func (v *Volume) addListedNames(ctx context.Context, names *auditedNames, isAudited map[format.FileID]bool) (err error) {
 	var mutex sync.Mutex
+	var hasDamage atomic.Bool
 	isListed := map[format.FileID]bool{}
 	for next := []format.FileID{format.RootID}; len(next) > 0 && err == nil; {
 		level := next
 		next = nil
 		err = session.RunWithConcurrency(ctx, trashConcurrency, level, func(ctx context.Context, directory format.FileID) error {
-			return v.visitExistingEntries(ctx, directory, &mutex, func(entry namespace.Entry) {
+			err := v.visitExistingEntries(ctx, directory, &mutex, func(entry namespace.Entry) {
 				id, name, isDirectory := entry.Info.ID, directoryName{directory, entry.Name}, entry.Info.Mode.IsDir()
 				if isDirectory && !isListed[id] {
 					next, isListed[id] = append(next, id), true
@@ -180,7 +193,15 @@ func (v *Volume) addListedNames(ctx context.Context, names *auditedNames, isAudi
 					names.others[id] = append(names.others[id], name)
 				}
 			})
+			if errcode.IsDamage(err) {
+				hasDamage.Store(true)
+				return nil
+			}
+			return err
 		})
+	}
+	if err == nil && hasDamage.Load() {
+		return errDamagedListing
 	}
 	return err
 }

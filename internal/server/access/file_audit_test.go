@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -70,9 +72,29 @@ func TestFileAuditOutlivesFilesAndMembers(t *testing.T) {
 		require.Equal(f, []string{"bob read /closed/final", "bob read /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, actions...))
 		require.Equal(f, []string{"alice remove /closed/old", "alice remove /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/old/"}, actions[1:]...))
 		require.Equal(f, []string{"alice remove /closed/final", "alice rename /closed/draft /closed/final"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/final"}, actions[1:]...))
+		require.Equal(f, []string{"alice create /closed/final"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/draft"}, "create"), "a rename hides no earlier record")
 		require.Empty(f, f.readFileAudit(vfs.FileAuditFilter{Path: "/close"}, actions...))
 		_, err = alice.ReadFileAudit(ctx, vfs.FileAuditFilter{})
 		require.ErrorIs(f, err, errcode.PermissionDenied)
+	})
+}
+
+func TestDamagedNameHidesNoFileAuditRecord(t *testing.T) {
+	var damagesNames atomic.Bool
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if change, ok := request.(*wire.ChangeNamespaceRequest); ok && damagesNames.Load() && len(change.GetCreate().GetSealedName()) > 0 {
+			change.GetCreate().SealedName[len(change.GetCreate().SealedName)-1]++
+		}
+	}
+	simcluster.Run(t, simcluster.Options{Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+		f := &firm{T: t, cluster: cluster, administrator: cluster.Dial("first", nil)}
+		volume := f.openPaths(f.administrator)
+		require.NoError(t, volume.MkdirAll(t.Context(), "/damaged", 0o755))
+		damagesNames.Store(true)
+		require.NoError(t, volume.Mkdir(t.Context(), "/damaged/child", 0o755))
+		require.Equal(t, []string{"administrator create", "administrator create /damaged"}, f.readFileAudit(vfs.FileAuditFilter{}, "create"))
+		_, err := volume.ReadFileAudit(t.Context(), vfs.FileAuditFilter{Path: "/damaged"})
+		require.ErrorContains(t, err, "some paths are unknown")
 	})
 }
 
