@@ -39,10 +39,6 @@ func (s *Server) registerFileAudit() {
 // DrainFileAudit precedes the Close of a clean stop.
 func (s *Server) DrainFileAudit() { s.fileAudit.Drain() }
 
-func (s *Server) getVolumeShard(volume uint64) *shard {
-	return s.getShard(format.GetVolumeShard(format.VolumeID(volume), s.config.ShardCount))
-}
-
 func (s *Server) handleRecordFileAudit(ctx context.Context, caller rpc.Peer, request *wire.RecordFileAuditRequest) (*wire.Empty, error) {
 	err := fileaudit.ValidateRequest(request)
 	if err == nil && caller.Role == rpc.RoleMeta {
