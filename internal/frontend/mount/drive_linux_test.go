@@ -93,3 +93,13 @@ func TestDriveRefusesRenameAcrossVolumes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len("value"), size)
 }
+
+func TestDriveKeepsReadIntoMappingOfOtherVolume(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	cluster := startCluster(t)
+	require.NoError(t, devclustertest.Dial(t, cluster).CreateVolume(t.Context(), "acme"))
+	path := startMount(t, cluster, "--all-volumes").path
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster).path, rootB: path + "/default"}
+	require.Zero(t, f.countLostBytesOfRead(path+"/acme/source"))
+}

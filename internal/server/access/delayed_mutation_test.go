@@ -194,6 +194,9 @@ func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
 			callClusterGroup(c, wire.SetQuota, &wire.Quota{Volume: id, LimitBlocks: uint64(count) << 20})
 			callClusterGroup(c, wire.SetSnapshotSchedule, &wire.SnapshotSchedule{Volume: id, IntervalSeconds: 86400, KeepCount: count})
 		}
+		for _, count := range []uint32{1, 0} {
+			callClusterGroup(c, wire.SetDefaultSchedule, &wire.SnapshotSchedule{IntervalSeconds: 86400, KeepCount: count})
+		}
 		resendRequests()
 
 		createSnapshot := func(name string) *wire.SnapshotReference {

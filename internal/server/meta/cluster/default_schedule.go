@@ -12,14 +12,14 @@ import (
 )
 
 func findDefaultSchedule(reader kv.Reader) *wire.SnapshotSchedule {
-	return wire.DecodeStored[wire.SnapshotSchedule](reader.Get([]byte{prefixDefaultSchedule}))
+	return wire.DecodeStored[wire.SnapshotSchedule](reader.Get(encodeIDKey(prefixDefaultSchedule, 0)))
 }
 
 func applySetDefaultSchedule(tx *auditWriter, schedule *wire.SnapshotSchedule) {
 	if schedule.KeepCount == 0 {
-		tx.Delete([]byte{prefixDefaultSchedule})
+		tx.Delete(encodeIDKey(prefixDefaultSchedule, 0))
 	} else {
-		tx.Set([]byte{prefixDefaultSchedule}, wire.MustMarshal(schedule))
+		tx.Set(encodeIDKey(prefixDefaultSchedule, 0), wire.MustMarshal(schedule))
 	}
 	tx.appendEntry(&wire.AuditEntry{Action: wire.AuditEntry_SCHEDULE_SNAPSHOTS, Schedule: schedule})
 }

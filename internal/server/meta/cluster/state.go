@@ -63,7 +63,7 @@ const (
 	prefixPendingRemoval = 92 // volume ID, epoch -> its wire.AccessChange, until the sessions of the removed devices have ended
 
 	prefixBackupTime      = 110 // volume ID, or 0 for people -> the Unix time of the newest completed backup
-	prefixDefaultSchedule = 111 // -> the wire.SnapshotSchedule of new volumes
+	prefixDefaultSchedule = 111 // the ID 0 -> the wire.SnapshotSchedule of new volumes
 
 	prefixServiceTime         = 70 // -> the replicated service time
 	prefixDeletionServiceTime = 71 // volume ID -> the service time of its deletion
