@@ -46,8 +46,9 @@ type Info struct {
 	ChangeTime time.Time
 	// BirthTime is the creation time unless it was set.
 	BirthTime time.Time
-	// DOSAttributes are for package winfs.
+	// These are for package winfs. DOSChangeTime is zero unless it was set since the last change of contents or attributes.
 	DOSAttributes uint32
+	DOSChangeTime time.Time
 	// Target is the target of a symbolic link.
 	Target string
 	// Device is the number of a device file.
@@ -78,6 +79,7 @@ type AttributeChange struct {
 	ModifyTime    *time.Time
 	BirthTime     *time.Time
 	DOSAttributes *uint32
+	DOSChangeTime *time.Time
 	clearsSetID   bool
 }
 
@@ -224,6 +226,9 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 	if attributes.BirthTime != nil {
 		info.BirthTime = decodeTime(attributes.BirthTime)
 	}
+	if attributes.DosChangeTime != nil && contents.Generation-attributes.DosChangeGeneration <= contents.ResealCount {
+		info.DOSChangeTime = decodeTime(attributes.DosChangeTime)
+	}
 	if attributes.AccessTime != nil {
 		info.AccessTime = decodeTime(attributes.AccessTime)
 	}
@@ -238,7 +243,7 @@ func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change Attri
 	var reply *wire.InodeView
 	var start *inodeVersion // of the first read
 	err := t.retryInodeChange(ctx, id, func(ctx context.Context) error {
-		view, isCurrent, err := t.predictInode(ctx, id, change.ModifyTime != nil || start != nil)
+		view, isCurrent, err := t.predictInode(ctx, id, change.ModifyTime != nil || change.DOSChangeTime != nil || start != nil)
 		if err != nil {
 			return err
 		}
@@ -296,6 +301,9 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	}
 	if change.DOSAttributes != nil {
 		attributes.DosAttributes = *change.DOSAttributes
+	}
+	if attributes.DosChangeTime, attributes.DosChangeGeneration = nil, 0; change.DOSChangeTime != nil {
+		attributes.DosChangeTime, attributes.DosChangeGeneration = encodeTime(*change.DOSChangeTime), version.generation
 	}
 	if change.AccessTime != nil {
 		attributes.AccessTime = encodeTime(*change.AccessTime)

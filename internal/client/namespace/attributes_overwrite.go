@@ -6,7 +6,7 @@ package namespace
 
 // getFieldMask returns the fields that change sets, as in wire.InodeAttributes.changed_fields.
 func (change AttributeChange) getFieldMask() (mask uint32) {
-	for bit, isSet := range []bool{change.Mode != nil, change.UID != nil, change.GID != nil, change.AccessTime != nil, change.ModifyTime != nil, change.BirthTime != nil, change.DOSAttributes != nil} {
+	for bit, isSet := range []bool{change.Mode != nil, change.UID != nil, change.GID != nil, change.AccessTime != nil, change.ModifyTime != nil, change.BirthTime != nil, change.DOSAttributes != nil, change.DOSChangeTime != nil} {
 		if isSet {
 			mask |= 1 << bit
 		}

@@ -2,12 +2,10 @@ package winfs
 
 import (
 	"context"
-	"errors"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -39,10 +37,7 @@ func (h *Handle) checkDeletable(ctx context.Context, n *node) error {
 	} else if entry.isRoot() {
 		return ntstatus.CannotDelete
 	}
-	info, err := n.inodes.Lookup(ctx, entry.getParent(), entry.getName())
-	switch {
-	case errors.Is(err, errcode.NotFound), err == nil && info.ID != n.id:
-		return ntstatus.FileRenamed
+	switch info, err := n.lookUpOwnEntry(ctx, entry); {
 	case err != nil:
 		return err
 	case getAttributes(info)&ReadOnly != 0:
@@ -82,18 +77,6 @@ func (h *Handle) removeName(ctx context.Context, n *node) error {
 	})
 	if err == nil {
 		n.volume.reportChange(entry, Removed, getNameFilter(h.isDirectory))
-	}
-	if errors.Is(err, errcode.Conflict) { // Another client may have deleted the file first.
-		if linkCount, statErr := n.inodes.GetLinkCount(ctx, n.id); linkCount == 0 {
-			return ignoreDeleted(statErr)
-		}
-	}
-	return err
-}
-
-func ignoreDeleted(err error) error {
-	if errors.Is(err, errcode.FileDeleted) {
-		return nil
 	}
 	return err
 }

@@ -89,7 +89,7 @@ func hashFileID(volumeName string, id format.FileID) uint64 {
 
 func (v *volume) newInfo(inode namespace.Info) Info {
 	info := Info{ID: hashFileID(v.name, inode.ID), Attributes: getAttributes(inode), LinkCount: inode.LinkCount}
-	info.Times = Times{inode.BirthTime, inode.AccessTime, inode.ModifyTime, inode.ChangeTime}
+	info.Times = Times{inode.BirthTime, inode.AccessTime, inode.ModifyTime, cmp.Or(inode.DOSChangeTime, inode.ChangeTime)}
 	if inode.Mode.IsRegular() {
 		info.Size, info.AllocationSize = inode.Size, getAllocationSize(inode.Size)
 	} else if inode.Mode.IsDir() {
@@ -146,7 +146,7 @@ func (h *Handle) GetPath() string {
 	return formatPath(names)
 }
 
-// SetBasicInfo atomically sets the times and attributes that are not zero. The change time cannot be set.
+// SetBasicInfo atomically sets the times and attributes that are not zero. The change time of POSIX is not affected.
 func (h *Handle) SetBasicInfo(ctx context.Context, times Times, attributes Attributes) error {
 	return h.use(ctx, sharedGate, WriteAttributes, func(n *node) error {
 		var change namespace.AttributeChange
@@ -172,7 +172,10 @@ func (h *Handle) SetBasicInfo(ctx context.Context, times Times, attributes Attri
 		if !times.Write.IsZero() {
 			change.ModifyTime, filter = &times.Write, filter|ChangeLastWrite
 		}
-		if filter == 0 {
+		if !times.Change.IsZero() {
+			change.DOSChangeTime = &times.Change
+		}
+		if change == (namespace.AttributeChange{}) {
 			return nil
 		}
 		if _, err := n.inodes.SetAttributes(ctx, n.id, change); err != nil {

@@ -162,6 +162,15 @@ func (n *node) publishClaims(ctx context.Context) error {
 	return err
 }
 
+// lookUpOwnEntry describes the node's file, and fails with FileRenamed if entry no longer names it.
+func (n *node) lookUpOwnEntry(ctx context.Context, entry link) (namespace.Info, error) {
+	info, err := n.inodes.Lookup(ctx, entry.getParent(), entry.getName())
+	if errors.Is(err, errcode.NotFound) || err == nil && info.ID != n.id {
+		err = ntstatus.FileRenamed
+	}
+	return info, err
+}
+
 // checkLocks fails with LockLost if another client may have ignored a lock of the node.
 func (n *node) checkLocks(ctx context.Context) error {
 	if !n.isPublished {

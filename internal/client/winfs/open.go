@@ -155,8 +155,8 @@ func (o *opening) openExisting(ctx context.Context) error {
 	return o.admitHandle(ctx, func(n *node) error {
 		// The file may have changed, or lost its name, until the claims excluded that.
 		if o.Handle.claims != (claims{}) && n.isPublished && !o.target.isRoot() {
-			info, err := n.inodes.Lookup(ctx, o.target.getParent(), o.target.getName())
-			if errors.Is(err, errcode.NotFound) || err == nil && info.ID != n.id {
+			info, err := n.lookUpOwnEntry(ctx, o.target.link)
+			if errors.Is(err, ntstatus.FileRenamed) {
 				return errNameChanged
 			} else if err != nil {
 				return err

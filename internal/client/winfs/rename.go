@@ -65,8 +65,10 @@ func (h *Handle) Link(ctx context.Context, path string, mayReplace bool) error {
 	})
 }
 
-// changeName resolves path for a rename or link. requested differs from target in that it has the spelling of path.
-func (h *Handle) changeName(ctx context.Context, path string, change func(n *node, source link, target location, requested link) error) error {
+// nameChange is a rename or link. requested differs from target in that it has the caller's spelling.
+type nameChange func(n *node, source link, target location, requested link) error
+
+func (h *Handle) changeName(ctx context.Context, path string, change nameChange) error {
 	v := h.node.volume
 	parsed, err := parsePath(strings.TrimPrefix(path, Separator))
 	switch {
@@ -88,6 +90,16 @@ func (h *Handle) changeName(ctx context.Context, path string, change func(n *nod
 	case targetVolume != v:
 		return ntstatus.NotSameDevice
 	}
+	for {
+		if err := h.attemptNameChange(ctx, names, change); !errors.Is(err, errNameChanged) {
+			return err
+		}
+	}
+}
+
+// attemptNameChange fails with errNameChanged if another call has changed the target since its lookup.
+func (h *Handle) attemptNameChange(ctx context.Context, names []string, change nameChange) error {
+	v := h.node.volume
 	target, err := v.resolve(ctx, names)
 	if err != nil {
 		return err
@@ -107,7 +119,12 @@ func (h *Handle) changeName(ctx context.Context, path string, change func(n *nod
 		if n.deletion != nil {
 			return ntstatus.DeletePending
 		}
-		return change(n, h.getLink(), target, requested)
+		err := change(n, h.getLink(), target, requested)
+		if errors.Is(err, errcode.Conflict) || errors.Is(err, errcode.Exists) || errors.Is(err, errcode.NotFound) {
+			_, err = n.lookUpOwnEntry(ctx, h.getLink())
+			return cmp.Or(err, errNameChanged)
+		}
+		return err
 	})
 }
 

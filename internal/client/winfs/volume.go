@@ -50,6 +50,7 @@ func newVolume(name string, inodes *vfs.Inodes) *volume {
 // newLiveVolume lets open files, and the locks that no other client takes, outlast a laptop's suspension.
 func newLiveVolume(name string, source *vfs.Volume) *volume {
 	v := newVolume(name, source.Inodes())
+	v.inodes.EnableSpareFiles()
 	v.disableRecovery = v.inodes.EnableSessionRecovery()
 	return v
 }

@@ -36,15 +36,19 @@ type InodeAttributes struct {
 	ModifyTime       *InodeAttributes_Time `protobuf:"bytes,7,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
 	ModifyGeneration uint64                `protobuf:"varint,8,opt,name=modify_generation,json=modifyGeneration,proto3" json:"modify_generation,omitempty"`
 	// The version that a change stored, and the fields that it set: from bit 0, mode, uid, gid, access_time,
-	// modify_time, birth_time and dos_attributes. A reseal, and a client of the first release, leave both as they are.
+	// modify_time, birth_time, dos_attributes and dos_change_time. A reseal, and a client of the first release, leave both as they are.
 	ChangeVersion uint64 `protobuf:"varint,9,opt,name=change_version,json=changeVersion,proto3" json:"change_version,omitempty"`
 	ChangedFields uint32 `protobuf:"varint,10,opt,name=changed_fields,json=changedFields,proto3" json:"changed_fields,omitempty"`
 	// If absent, the birth time is the creation time.
 	BirthTime *InodeAttributes_Time `protobuf:"bytes,11,opt,name=birth_time,json=birthTime,proto3" json:"birth_time,omitempty"`
 	// The FILE_ATTRIBUTE bits that differ from those of a new file or directory.
 	DosAttributes uint32 `protobuf:"varint,12,opt,name=dos_attributes,json=dosAttributes,proto3" json:"dos_attributes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Overrides the change time for Windows while the generation of the contents equals dos_change_generation. The next
+	// change of these attributes removes it.
+	DosChangeTime       *InodeAttributes_Time `protobuf:"bytes,13,opt,name=dos_change_time,json=dosChangeTime,proto3" json:"dos_change_time,omitempty"`
+	DosChangeGeneration uint64                `protobuf:"varint,14,opt,name=dos_change_generation,json=dosChangeGeneration,proto3" json:"dos_change_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InodeAttributes) Reset() {
@@ -157,6 +161,20 @@ func (x *InodeAttributes) GetBirthTime() *InodeAttributes_Time {
 func (x *InodeAttributes) GetDosAttributes() uint32 {
 	if x != nil {
 		return x.DosAttributes
+	}
+	return 0
+}
+
+func (x *InodeAttributes) GetDosChangeTime() *InodeAttributes_Time {
+	if x != nil {
+		return x.DosChangeTime
+	}
+	return nil
+}
+
+func (x *InodeAttributes) GetDosChangeGeneration() uint64 {
+	if x != nil {
+		return x.DosChangeGeneration
 	}
 	return 0
 }
@@ -313,7 +331,7 @@ var File_attributes_proto protoreflect.FileDescriptor
 
 const file_attributes_proto_rawDesc = "" +
 	"\n" +
-	"\x10attributes.proto\x12\ablindfs\"\xa6\x04\n" +
+	"\x10attributes.proto\x12\ablindfs\"\xa1\x05\n" +
 	"\x0fInodeAttributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
@@ -330,7 +348,9 @@ const file_attributes_proto_rawDesc = "" +
 	" \x01(\rR\rchangedFields\x12<\n" +
 	"\n" +
 	"birth_time\x18\v \x01(\v2\x1d.blindfs.InodeAttributes.TimeR\tbirthTime\x12%\n" +
-	"\x0edos_attributes\x18\f \x01(\rR\rdosAttributes\x1aK\n" +
+	"\x0edos_attributes\x18\f \x01(\rR\rdosAttributes\x12E\n" +
+	"\x0fdos_change_time\x18\r \x01(\v2\x1d.blindfs.InodeAttributes.TimeR\rdosChangeTime\x122\n" +
+	"\x15dos_change_generation\x18\x0e \x01(\x04R\x13dosChangeGeneration\x1aK\n" +
 	"\x04Time\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\x92\x01\n" +
@@ -365,12 +385,13 @@ var file_attributes_proto_depIdxs = []int32{
 	2, // 0: blindfs.InodeAttributes.access_time:type_name -> blindfs.InodeAttributes.Time
 	2, // 1: blindfs.InodeAttributes.modify_time:type_name -> blindfs.InodeAttributes.Time
 	2, // 2: blindfs.InodeAttributes.birth_time:type_name -> blindfs.InodeAttributes.Time
-	3, // 3: blindfs.ExtendedAttributes.attributes:type_name -> blindfs.ExtendedAttributes.Attribute
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 3: blindfs.InodeAttributes.dos_change_time:type_name -> blindfs.InodeAttributes.Time
+	3, // 4: blindfs.ExtendedAttributes.attributes:type_name -> blindfs.ExtendedAttributes.Attribute
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_attributes_proto_init() }

@@ -91,6 +91,21 @@ func (m *InodeAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DosChangeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DosChangeGeneration))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.DosChangeTime != nil {
+		size, err := m.DosChangeTime.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.DosAttributes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DosAttributes))
 		i--
@@ -324,6 +339,13 @@ func (m *InodeAttributes) SizeVT() (n int) {
 	}
 	if m.DosAttributes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DosAttributes))
+	}
+	if m.DosChangeTime != nil {
+		l = m.DosChangeTime.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DosChangeGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DosChangeGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -768,6 +790,61 @@ func (m *InodeAttributes) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DosAttributes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DosChangeTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DosChangeTime == nil {
+				m.DosChangeTime = &InodeAttributes_Time{}
+			}
+			if err := m.DosChangeTime.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DosChangeGeneration", wireType)
+			}
+			m.DosChangeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DosChangeGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
