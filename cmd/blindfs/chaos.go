@@ -26,7 +26,7 @@ func newChaosCommand(app *application) *cobra.Command {
 		Use:   "chaos",
 		Short: "Check the promises on a temporary cluster while its processes fail",
 		Long: `Chaos starts a cluster and clients on this machine, each as its own process. The clients use the SDK,
-WebDAV servers and, if FUSE is available, mounts. While they record their calls, it kills and pauses
+WebDAV and SMB servers and, if FUSE is available, mounts. While they record their calls, it kills and pauses
 clients, front ends and servers, restarts servers on old and empty disks, swaps drives,
 and adds and drains servers.
 It then checks the records as 'chaos check' does. After a failure it keeps the cluster's directory,
@@ -100,7 +100,7 @@ func newChaosLoadCommand(app *application) *cobra.Command {
 	var options chaos.LoadOptions
 	var historyPath string
 	var duration time.Duration
-	var exitsWithInput, usesWebDAV bool
+	var exitsWithInput, usesWebDAV, usesSMB bool
 	command := &cobra.Command{
 		Use:   "load --name NAME --history FILE",
 		Short: "Make racing calls on an existing cluster and record them",
@@ -108,8 +108,8 @@ func newChaosLoadCommand(app *application) *cobra.Command {
 call on them. Processes on several machines share the files if they have the same NAME and
 --process-count, and synchronized clocks. Histories are not synced, so those machines must keep power.
 
-With --mount or --webdav, the calls go through that front end of the configured volume. Number up to
-six such processes among themselves, and give a --write-back mount --clients 1.`,
+With --mount, --smb or --webdav, the calls go through that front end of the configured volume. Number up to
+eight such processes among themselves, and give a --write-back mount --clients 1.`,
 		Example: "  blindfs chaos load --name run1 --history 0.jsonl --process-index 0 --process-count 2 --timeout 5m",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -120,6 +120,11 @@ six such processes among themselves, and give a --write-back mount --clients 1.`
 			if usesWebDAV {
 				if options.WebDAVURL = os.Getenv(chaos.WebDAVVariable); options.WebDAVURL == "" {
 					return errcode.New(errcode.InvalidArgument, "--webdav needs %s=http://USER:PASSWORD@ADDRESS/", chaos.WebDAVVariable)
+				}
+			}
+			if usesSMB {
+				if options.SMBURL = os.Getenv(chaos.SMBVariable); options.SMBURL == "" {
+					return errcode.New(errcode.InvalidArgument, "--smb needs %s=smb://USER:PASSWORD@ADDRESS/SHARE", chaos.SMBVariable)
 				}
 			}
 			if info, err := os.Stat(historyPath); err == nil && info.Size() > 0 {
@@ -154,9 +159,10 @@ six such processes among themselves, and give a --write-back mount --clients 1.`
 	flags.StringVar(&options.Mountpoint, "mount", "", "make system calls on the mount at this `directory`")
 	flags.BoolVar(&options.IsUntraceable, "untraceable", false, "hide the system calls from a mount that lacks CAP_SYS_PTRACE")
 	flags.BoolVar(&usesWebDAV, "webdav", false, "send requests to the URL in $"+chaos.WebDAVVariable+", which includes the user and password")
+	flags.BoolVar(&usesSMB, "smb", false, "send requests to the share in $"+chaos.SMBVariable+", which includes the user and password")
 	flags.BoolVar(&options.IsExtended, "extended", false, "add zeros and repeated bytes, locks, conditional calls and new connections")
 	flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "error of the SDK clients' wall clocks")
-	command.MarkFlagsMutuallyExclusive("mount", "webdav")
+	command.MarkFlagsMutuallyExclusive("mount", "smb", "webdav")
 	requireFlags(command, "name", "history")
 	return command
 }

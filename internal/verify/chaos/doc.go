@@ -2,7 +2,7 @@
 //
 // RunLoad makes recorded calls, and Check judges the records against the cluster. Both work with any
 // cluster, on any number of machines. Run adds a local cluster, one process per client, mounts and
-// WebDAV servers with clients of their own, and faults.
+// WebDAV and SMB servers with clients of their own, and faults.
 //
 // Run injects only faults that the system promises to survive: at any time at most one storage server
 // and a minority of the metadata servers are down or stale, except that all servers are killed together

@@ -18,23 +18,31 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/mount"
 )
 
-// WebDAVVariable is the environment variable that gives 'chaos load' the URL, which contains a password.
-const WebDAVVariable = "BLINDFS_WEBDAV_URL"
+// These environment variables give 'chaos load' the URL of a server, which contains a password.
+const (
+	WebDAVVariable = "BLINDFS_WEBDAV_URL"
+	SMBVariable    = "BLINDFS_SMB_URL"
+)
 
-// frontEnd is a mount or a WebDAV server, and the process that makes calls through it.
+// frontEnd is a mount, a WebDAV server or an SMB server, and the process that makes calls through it.
 type frontEnd struct {
-	name          string
-	isMount       bool
-	isUntraceable bool
-	mountFlags    []string
-	clientCount   int
+	name           string
+	isMount, isSMB bool
+	isUntraceable  bool
+	mountFlags     []string
+	clientCount    int
 
 	daemon, load *devcluster.Process
 }
 
-// selectFrontEnds returns two WebDAV servers, and the mounts if this machine has FUSE.
+// selectFrontEnds returns two WebDAV servers, two SMB servers, and the mounts if this machine has FUSE.
 func (r *runner) selectFrontEnds() []*frontEnd {
 	frontEnds := []*frontEnd{{name: "webdav-0", clientCount: 1}, {name: "webdav-1", clientCount: 1}}
+	if r.FrontEndExecutable == "" {
+		frontEnds = append(frontEnds, &frontEnd{name: "smb-0", isSMB: true, clientCount: 1}, &frontEnd{name: "smb-1", isSMB: true, clientCount: 1})
+	} else {
+		r.omissions = append(r.omissions, "SMB servers, because another version may lack them")
+	}
 	if err := cmp.Or(checkFUSE(), mount.CheckTraceRight(mount.Options{})); err != nil {
 		r.omissions = append(r.omissions, fmt.Sprintf("mounts, because they are not available: %v", err))
 		return frontEnds
@@ -52,17 +60,22 @@ func (r *runner) startFrontEnd(ctx context.Context, index int) (err error) {
 	f := r.frontEnds[index]
 	arguments := []string{"--client-name", f.name, "--clients", strconv.Itoa(f.clientCount), "--process-index", strconv.Itoa(index), "--process-count", strconv.Itoa(len(r.frontEnds))}
 	var address string
-	if f.isMount {
+	variable := WebDAVVariable
+	switch {
+	case f.isSMB:
+		address, err = r.startSMB(ctx, f)
+		arguments, variable = append(arguments, "--smb"), SMBVariable
+	case f.isMount:
 		err = r.startMount(ctx, f)
 		arguments = append(arguments, "--mount", r.getClientPath(f.name, ""), "--untraceable="+strconv.FormatBool(f.isUntraceable))
-	} else {
+	default:
 		address, err = r.startWebDAV(ctx, f)
 		arguments = append(arguments, "--webdav")
 	}
 	if err != nil {
 		return r.describeClientError(f.name, err)
 	}
-	f.load, err = r.startLoad(f.name, arguments, WebDAVVariable+"="+address)
+	f.load, err = r.startLoad(f.name, arguments, variable+"="+address)
 	return err
 }
 
@@ -88,6 +101,18 @@ func (r *runner) startWebDAV(ctx context.Context, f *frontEnd) (string, error) {
 	}
 	address.User = url.UserPassword(server.User, server.Password)
 	return address.String(), nil
+}
+
+// startSMB returns the share's URL, with the user name and the password.
+func (r *runner) startSMB(ctx context.Context, f *frontEnd) (string, error) {
+	var server struct {
+		Port                  int
+		Share, User, Password string
+	}
+	isReady := func(output []byte) bool { return json.Unmarshal(output, &server) == nil }
+	err := r.runDaemon(ctx, f, []string{"serve", "smb", "--listen", "127.0.0.1:0", "--json"}, isReady)
+	address := url.URL{Scheme: "smb", User: url.UserPassword(server.User, server.Password), Host: fmt.Sprint("127.0.0.1:", server.Port), Path: server.Share}
+	return address.String(), err
 }
 
 // runDaemon starts the daemon of f, and polls isReady with its standard output.

@@ -18,7 +18,7 @@ const maxRaceOffset = 10 * time.Millisecond
 // entryNames are the entries of each group.
 var entryNames = []string{"a", "b", "c"}
 
-// frontEndClient makes the calls of one client of a mount or of a WebDAV server.
+// frontEndClient makes the calls of one client of a mount, a WebDAV server or an SMB server.
 type frontEndClient interface {
 	// callEntries records an operation on a group of entries, unless the protocol lacks it.
 	callEntries(operation history.Operation)

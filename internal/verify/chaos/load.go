@@ -48,9 +48,9 @@ type LoadOptions struct {
 	ClientCount, ProcessIndex, ProcessCount int
 	// ClientName is the prefix of the clients' names. The empty string selects DefaultClientName.
 	ClientName string
-	// Mountpoint or WebDAVURL, which includes the credential, makes the clients use that front end instead
+	// Mountpoint, WebDAVURL or SMBURL, which include the credential, makes the clients use that front end instead
 	// of the SDK. Such processes have a ProcessIndex and ProcessCount among themselves.
-	Mountpoint, WebDAVURL string
+	Mountpoint, WebDAVURL, SMBURL string
 	// IsUntraceable hides this process's system calls from a mount that lacks CAP_SYS_PTRACE.
 	IsUntraceable bool
 	// IsExtended adds payloads of zeros and of one repeated byte, locks that close releases, conditional calls beside plain
@@ -85,6 +85,8 @@ func RunLoad(ctx context.Context, config client.Config, recorder *history.Record
 				return w.runMountClient(ctx)
 			case options.WebDAVURL != "":
 				return w.runWebDAVClient(ctx)
+			case options.SMBURL != "":
+				return w.runSMBClient(ctx)
 			default:
 				return w.runSDKClient(ctx, config)
 			}
