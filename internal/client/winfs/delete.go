@@ -25,6 +25,7 @@ func (h *Handle) SetDeletePending(ctx context.Context, isPending bool) error {
 		if err != nil {
 			n.deletion = previous
 		}
+		n.interruptWatches()
 		return err
 	})
 }

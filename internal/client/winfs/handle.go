@@ -241,6 +241,7 @@ func (h *Handle) Close(ctx context.Context) error {
 		}
 		hadRanges := n.hasRangesOf(h)
 		n.removeHandle(h, ntstatus.FileClosed)
+		n.interruptWatches()
 		var deletionErr, rangeErr error
 		if len(n.handles) == 0 && n.deletion != nil {
 			deletionErr, n.deletion = n.deletion.removeName(ctx, n), nil

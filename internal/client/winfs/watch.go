@@ -5,6 +5,7 @@ package winfs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -75,7 +77,8 @@ type watch struct {
 
 	// The volume's mutex guards the fields below.
 	changes []Change
-	// status is NotifyEnumDir if changes is incomplete, and NotifyCleanup once the handle is closed.
+	// status is NotifyEnumDir if changes is incomplete, DeletePending for a deletion of the directory, and NotifyCleanup
+	// once the handle is closed.
 	status ntstatus.Status
 	// updated is closed and replaced when those change.
 	updated chan struct{}
@@ -141,14 +144,17 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 		return nil, ntstatus.InvalidParameter
 	}
 	var w *watch
-	err := h.use(ctx, exclusiveGate, ReadData, func(*node) (err error) {
+	err := h.use(ctx, exclusiveGate, ReadData, func(n *node) (err error) {
+		if n.deletion != nil {
+			return ntstatus.DeletePending
+		}
 		w, err = h.startWatch(ctx, filter, isRecursive)
 		return err
 	})
 	for v := h.node.volume; err == nil; {
 		v.mutex.Lock()
 		changes, status, updated := w.changes, w.status, w.updated
-		if w.changes = nil; status == ntstatus.NotifyEnumDir {
+		if w.changes = nil; status != ntstatus.NotifyCleanup {
 			w.status = 0
 		}
 		v.mutex.Unlock()
@@ -180,6 +186,15 @@ func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursiv
 	return w, nil
 }
 
+// interruptWatches asks the watchers of a directory to close it, since its deletion waits for them. It requires the gate.
+func (n *node) interruptWatches() {
+	for _, handle := range n.handles {
+		if handle.watch != nil && n.deletion != nil {
+			n.volume.setWatchStatus(handle.watch, ntstatus.DeletePending)
+		}
+	}
+}
+
 // stopWatch requires the exclusive gate.
 func (h *Handle) stopWatch() {
 	if v := h.node.volume; h.watch != nil {
@@ -205,6 +220,9 @@ func (h *Handle) fetchDirectoryState(ctx context.Context, previous directoryStat
 	}
 	v := h.node.volume
 	directory, err := v.inodes.Stat(ctx, h.node.id)
+	if errors.Is(err, errcode.FileDeleted) || err == nil && directory.LinkCount == 0 {
+		return state, ntstatus.DeletePending
+	}
 	state = directoryState{directory.Generation, previous.listingHash, previous.pollsUntilListing - 1}
 	if err != nil || filter&^(ChangeFileName|ChangeDirectoryName) == 0 || previous.pollsUntilListing > 0 && state.generation == previous.generation {
 		return state, err
@@ -220,6 +238,9 @@ func (h *Handle) fetchDirectoryState(ctx context.Context, previous directoryStat
 func (h *Handle) pollDirectory(ctx context.Context, w *watch, previous directoryState) {
 	for range periodic.Ticks(ctx, pollInterval) {
 		state, err := h.fetchDirectoryState(ctx, previous, w.filter)
+		if errors.Is(err, ntstatus.DeletePending) {
+			h.node.volume.setWatchStatus(w, ntstatus.DeletePending)
+		}
 		if err != nil {
 			continue
 		}

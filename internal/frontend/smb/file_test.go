@@ -1,6 +1,7 @@
 package smb_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -145,6 +146,21 @@ func TestChangeNotification(t *testing.T) {
 			require.Equal(t, ntstatus.NotifyEnumDir, err)
 			require.WithinRange(t, time.Now(), start.Add(time.Minute), start.Add(time.Minute+15*time.Second))
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestDeletionOfDirectoryEndsItsWatches(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
+		for _, deleter := range []*laptop{alice.connectAgain(), bob} {
+			directory := alice.openFile(`matter\`, winfs.ReadData, winfs.ShareAll)
+			deleted := deleter.openFile("matter", winfs.Delete, winfs.ShareAll)
+			errs := make(chan error)
+			time.AfterFunc(time.Minute, func() { errs <- errors.Join(deleted.SetInfo(message.ClassDisposition, true), deleted.Close()) })
+			_, err := waitForChanges(directory)
+			require.Equal(t, ntstatus.DeletePending, err)
+			require.NoError(t, errors.Join(<-errs, directory.Close()))
+			require.Equal(t, ntstatus.ObjectNameNotFound, bob.tryOpen("matter", winfs.ReadAttributes, 0))
 		}
 	})
 }

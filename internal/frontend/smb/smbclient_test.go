@@ -26,10 +26,11 @@ type endpoint struct {
 
 // startCommand runs 'serve smb' until stop, which checks its exit status.
 func startCommand(t testing.TB, cluster *devcluster.Cluster) (server endpoint, stop func()) {
-	command := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "serve", "smb", "--listen", "127.0.0.1:0", "--json", "--config", cluster.ConfigPath())
+	command := exec.Command(devclustertest.GetExecutable(t), "serve", "smb", "--listen", "127.0.0.1:0", "--json", "--config", cluster.ConfigPath())
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Process.Kill() })
 	line, err := bufio.NewReader(output).ReadBytes('\n')
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(line, &server))

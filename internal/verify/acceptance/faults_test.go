@@ -51,7 +51,7 @@ func TestRacingClientProcessesAreLinearizableUnderFaults(t *testing.T) {
 		require.Positive(t, report.CallCounts[kind], kind)
 	}
 	require.Positive(t, report.CheckedBlockCount)
-	for _, method := range []string{"GET", "PUT", "MOVE"} {
+	for _, method := range []string{"GET", "PUT", "MOVE", "SMB READ", "SMB WRITE", "SMB rename"} {
 		require.Positive(t, report.MethodCounts[method], method)
 	}
 	if len(report.Omissions) > 0 {
