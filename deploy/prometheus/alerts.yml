@@ -82,6 +82,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Scheduled snapshots are late or have stopped."
+      - alert: BlindfsMirrorLagging
+        expr: blindfs_cluster_mirror_lag_seconds > 300
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is {{ $value | humanizeDuration }} behind its primary."
       - alert: BlindfsCertificateExpiring
         expr: blindfs_certificate_expiry_timestamp_seconds - time() < 365 * 86400
         labels: {severity: warning}

@@ -34,7 +34,8 @@ tests:
       - {series: 'blindfs_request_duration_seconds_bucket{method="Commit", le="+Inf"}', values: 0+60x200}
       - {series: 'blindfs_request_errors_total{instance="a", method="Commit", error="server_overloaded"}', values: 0+60x200}
       - {series: 'blindfs_certificate_expiry_timestamp_seconds{instance="s"}', values: 90000x200}
+      - {series: blindfs_cluster_mirror_lag_seconds, values: 0+60x200}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 14}]

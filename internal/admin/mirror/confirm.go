@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,10 +56,15 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 	} else if err != nil {
 		return false, err
 	}
-	epoch := c.Config().Trust.Promotion.SiteEpoch
+	config := c.Config()
+	if config.Identity == nil {
+		return !volume.IsKeyRetired || volume.IsKeyRenewable, nil
+	}
+	// Other devices may not trust another signer, whose revocation may be lost.
+	ownKey := config.Identity.VerifyingKey()
 	isMarked := slices.ContainsFunc(volume.Keyring, func(signed []byte) bool {
 		record, _ := chain.DecodeRecord(signed)
-		return record.GetSiteEpoch() >= epoch
+		return record.GetSiteEpoch() >= config.Trust.Promotion.SiteEpoch && bytes.Equal(record.Signer, ownKey[:])
 	})
 	if len(volume.Grant) > 0 && !volume.NeedsPrivateEpochs && (!isMarked || volume.IsKeyRetired) {
 		if err := c.RotateKey(ctx, name); !errors.Is(err, errcode.PermissionDenied) {

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -37,13 +39,9 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 		checkpoint := successor.GetCheckpoint().GetId()
 		isIndexed := format.IsHiddenSnapshot(checkpoint) && volume.Checkpoint.GetId() == checkpoint
 		request := &wire.SiteCommand_Volume{Id: volume.Id, Checkpoint: checkpoint, IsDiverged: !isIndexed || changed[volume.Id] >= checkpoint}
-		// The last round's acknowledgement may be missing, and a planned promotion has lost nothing.
-		if request.IsDiverged && !primary.IsPlanned {
-			isDecryptable, err := m.sharesKeyring(ctx, volume, successor)
-			if request.NeedsSnapshot = isDecryptable; err == nil && !isDecryptable {
-				err = m.backUpVolume(ctx, volume, checkpoint)
-			}
-			if err != nil {
+		// A planned promotion has lost nothing.
+		if !primary.IsPlanned {
+			if err := m.planKeeping(ctx, request, volume, successor); err != nil {
 				return fmt.Errorf("keep the unmirrored changes of volume %q: %w", volume.Name, err)
 			}
 		}
@@ -55,6 +53,43 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 		}
 		return nil
 	})
+}
+
+// planKeeping completes request, and writes the backups that it needs.
+func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volume, volume, successor *wire.MirroredVolume) error {
+	own, err := listSnapshots(ctx, m.standby, volume)
+	if err != nil {
+		return err
+	}
+	held := slices.DeleteFunc(slices.Clone(own), func(info *wire.SnapshotInfo) bool { return info.Hold == nil })
+	var others []*wire.SnapshotInfo
+	if len(held) > 0 {
+		if others, err = listSnapshots(ctx, m.primary, successor); err != nil {
+			return err
+		}
+	}
+	for _, info := range held {
+		if !slices.ContainsFunc(others, func(other *wire.SnapshotInfo) bool { return other.Id == info.Id && other.Hold != nil }) {
+			request.HeldSnapshots = append(request.HeldSnapshots, info.Id)
+		}
+	}
+	if !request.IsDiverged {
+		return nil
+	}
+	if request.NeedsSnapshot, err = m.sharesKeyring(ctx, volume, successor); err != nil || request.NeedsSnapshot {
+		return err
+	}
+	request.IsForked = true
+	return m.backUpVolume(ctx, volume, own, request.Checkpoint)
+}
+
+// listSnapshots returns none for a volume that is nil or deleted.
+func listSnapshots(ctx context.Context, c *client.Client, volume *wire.MirroredVolume) ([]*wire.SnapshotInfo, error) {
+	if volume == nil || volume.IsDeleted {
+		return nil, nil
+	}
+	listed, err := session.CallCluster(ctx, c.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume.Id})
+	return listed.GetSnapshots(), err
 }
 
 // sharesKeyring reports whether the successor's keyring, which will replace that of volume, has all of its keys.
@@ -77,18 +112,14 @@ func (m *mirror) sharesKeyring(ctx context.Context, volume, successor *wire.Mirr
 }
 
 // backUpVolume writes backups, which have their own keyrings, of a volume and its snapshots after checkpoint.
-func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, checkpoint uint64) error {
+func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, snapshots []*wire.SnapshotInfo, checkpoint uint64) error {
 	if volume.IsDeleted {
 		return nil
 	}
 	if m.options.BackupDirectory == "" {
 		return errcode.New(errcode.InvalidArgument, "the primary lacks the volume or its newest key, so no snapshot can keep them; pass --backup-dir, which then gets a backup")
 	}
-	listed, err := session.CallCluster(ctx, m.standby.Client, wire.ListSnapshots, &wire.ListSnapshotsRequest{Volume: volume.Id})
-	if err != nil {
-		return err
-	}
-	for _, snapshot := range append(listed.Snapshots, &wire.SnapshotInfo{}) {
+	for _, snapshot := range append(snapshots, &wire.SnapshotInfo{}) {
 		if snapshot.Id != 0 && snapshot.Id <= checkpoint {
 			continue
 		}

@@ -29,6 +29,8 @@ type pair struct {
 	t          *testing.T
 	east, west *simcluster.Cluster
 	hostCount  int
+	// isFailback gives a mirror the administrator's identity for its standby. A promotion sets it.
+	isFailback bool
 }
 
 func runPair(t *testing.T, seed uint64, test func(t *testing.T, p *pair)) {
@@ -80,7 +82,11 @@ type runningMirror struct {
 
 func (p *pair) startMirror(primary, standby *simcluster.Cluster, options mirror.Options) *runningMirror {
 	m := &runningMirror{hosts: []string{p.newHost(), p.newHost()}, done: make(chan struct{})}
-	source, target := primary.Dial(m.hosts[0], removeKeys), standby.Dial(m.hosts[1], removeKeys)
+	source, target := primary.Dial(m.hosts[0], removeKeys), standby.Dial(m.hosts[1], func(config *client.Config) {
+		if !p.isFailback {
+			removeKeys(config)
+		}
+	})
 	if options.Interval == 0 {
 		options.Interval = time.Second
 	}
@@ -146,6 +152,7 @@ func (p *pair) waitUntilMirrored(standby *simcluster.Cluster, names ...string) {
 func (p *pair) promote(standby *simcluster.Cluster) []*wire.MirroredVolume {
 	volumes, err := mirror.Promote(p.t.Context(), p.dialOperator(standby))
 	require.NoError(p.t, err)
+	p.isFailback = true
 	p.confirm(standby, "")
 	return volumes
 }
@@ -166,7 +173,7 @@ func (p *pair) confirm(promoted *simcluster.Cluster, headDirectory string) {
 }
 
 func (p *pair) switchSites(primary, standby *simcluster.Cluster) {
-	_, err := mirror.Switch(p.t.Context(), p.dialOperator(primary), p.dialOperator(standby), mirror.Options{})
+	_, err := mirror.Switch(p.t.Context(), p.dialOperator(primary), p.dial(standby), mirror.Options{})
 	require.NoError(p.t, err)
 }
 

@@ -79,6 +79,9 @@ func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.Snapsho
 	if r.mayRepeatWrites = isResumed || isDiverged; isDiverged {
 		err = r.copyKeys(ctx, m.standby, 0)
 	}
+	if err == nil && begun.Volume.GetIsForked() {
+		err = r.purgeTrash(ctx)
+	}
 	if err == nil {
 		err = r.copyKeys(ctx, m.primary, snapshot.Id)
 	}
@@ -114,6 +117,17 @@ type round struct {
 	target         *wire.ImportTarget
 	// mayRepeatWrites says that the standby may have stored some of the blocks before.
 	mayRepeatWrites bool
+}
+
+// purgeTrash erases the standby's own trash, which the primary's keys cannot decrypt.
+func (r *round) purgeTrash(ctx context.Context) error {
+	shard := format.GetVolumeShard(format.VolumeID(r.target.Volume), r.standby.ShardCount())
+	for {
+		response, err := session.Call(ctx, r.standby.Client, shard, wire.ImportRecords, &wire.ImportRecordsRequest{Target: r.target, PurgesTrash: true})
+		if err != nil || !response.HasTrash {
+			return err
+		}
+	}
 }
 
 // copyKeys copies the keys that have changed in a cluster from the base up to its snapshot with the given ID, or 0 for its live volume.

@@ -21,6 +21,9 @@ func GetSite(ctx context.Context, c *client.Client) (*wire.Site, error) {
 }
 
 func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand) (*wire.SiteResponse, error) {
+	if command.GetKeepChanges() != nil || command.GetFollow() != nil {
+		command.DeviceProof, command.CreatorApproval = c.SignDeviceProof(c.Meta().GetCachedCluster().Placement.GetClusterId()), c.Config().Trust.CreatorApproval
+	}
 	response, err := session.CallCluster(ctx, c.Client, wire.ChangeSite, command)
 	if errors.Is(err, errcode.SessionExpired) {
 		c.DiscardSession(command.Session)
@@ -62,7 +65,7 @@ func indexVolumes(ctx context.Context, c *client.Client) (map[uint64]*wire.Mirro
 
 // listChangedVolumes returns, by volume, the newest hidden snapshot that the volume may differ from.
 func listChangedVolumes(ctx context.Context, c *client.Client) (map[uint64]uint64, error) {
-	cluster, err := c.Meta().GetCluster(ctx)
+	cluster, err := c.Meta().GetSummary(ctx)
 	if err != nil {
 		return nil, err
 	}

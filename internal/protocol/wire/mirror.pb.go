@@ -563,6 +563,8 @@ type MirroredVolume struct {
 	IsDiverged bool `protobuf:"varint,3,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// The number of progress reports before the checkpoint.
 	ReportCount uint64 `protobuf:"varint,4,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
+	// With is_diverged: the primary lacks keys of those changes, so the next round empties the trash.
+	IsForked bool `protobuf:"varint,5,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
 	// The remaining fields are only in a response.
 	Id   uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
@@ -629,6 +631,13 @@ func (x *MirroredVolume) GetReportCount() uint64 {
 		return x.ReportCount
 	}
 	return 0
+}
+
+func (x *MirroredVolume) GetIsForked() bool {
+	if x != nil {
+		return x.IsForked
+	}
+	return false
 }
 
 func (x *MirroredVolume) GetId() uint64 {
@@ -832,8 +841,14 @@ type SiteCommand struct {
 	//	*SiteCommand_ReportProgress
 	//	*SiteCommand_BeginPromotion
 	//	*SiteCommand_FinishPromotion
-	Command       isSiteCommand_Command `protobuf_oneof:"command"`
-	Session       uint64                `protobuf:"varint,20,opt,name=session,proto3" json:"session,omitempty"`
+	Command isSiteCommand_Command `protobuf_oneof:"command"`
+	Session uint64                `protobuf:"varint,20,opt,name=session,proto3" json:"session,omitempty"`
+	// For keep_changes and the follow of a fenced cluster, which overwrite volumes: chain.SignDeviceProof of the cluster's ID,
+	// and the root's approval of that device as a creator.
+	DeviceProof     []byte `protobuf:"bytes,21,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
+	CreatorApproval []byte `protobuf:"bytes,22,opt,name=creator_approval,json=creatorApproval,proto3" json:"creator_approval,omitempty"`
+	// Set by the server instead of those.
+	MayOverwrite  bool `protobuf:"varint,23,opt,name=may_overwrite,json=mayOverwrite,proto3" json:"may_overwrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1030,27 @@ func (x *SiteCommand) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *SiteCommand) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
+}
+
+func (x *SiteCommand) GetCreatorApproval() []byte {
+	if x != nil {
+		return x.CreatorApproval
+	}
+	return nil
+}
+
+func (x *SiteCommand) GetMayOverwrite() bool {
+	if x != nil {
+		return x.MayOverwrite
+	}
+	return false
 }
 
 type isSiteCommand_Command interface {
@@ -1536,7 +1572,9 @@ type ImportRecordsRequest struct {
 	Target  *ImportTarget          `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	Records []*TreeRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// Set by the server: the number of initial shards.
-	ShardCount    uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Also erases a batch of the trash.
+	PurgesTrash   bool `protobuf:"varint,4,opt,name=purges_trash,json=purgesTrash,proto3" json:"purges_trash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1630,58 @@ func (x *ImportRecordsRequest) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *ImportRecordsRequest) GetPurgesTrash() bool {
+	if x != nil {
+		return x.PurgesTrash
+	}
+	return false
+}
+
+type ImportRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For purges_trash: more remains.
+	HasTrash      bool `protobuf:"varint,1,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRecordsResponse) Reset() {
+	*x = ImportRecordsResponse{}
+	mi := &file_mirror_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRecordsResponse) ProtoMessage() {}
+
+func (x *ImportRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mirror_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ImportRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_mirror_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ImportRecordsResponse) GetHasTrash() bool {
+	if x != nil {
+		return x.HasTrash
+	}
+	return false
+}
+
 // ImportWindowRequest gives a file the primary's state, and changes one window of its map.
 type ImportWindowRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1610,7 +1700,7 @@ type ImportWindowRequest struct {
 
 func (x *ImportWindowRequest) Reset() {
 	*x = ImportWindowRequest{}
-	mi := &file_mirror_proto_msgTypes[19]
+	mi := &file_mirror_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1712,7 @@ func (x *ImportWindowRequest) String() string {
 func (*ImportWindowRequest) ProtoMessage() {}
 
 func (x *ImportWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[19]
+	mi := &file_mirror_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1725,7 @@ func (x *ImportWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportWindowRequest.ProtoReflect.Descriptor instead.
 func (*ImportWindowRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{19}
+	return file_mirror_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportWindowRequest) GetTarget() *ImportTarget {
@@ -1698,7 +1788,7 @@ type MirrorProgress_Exception struct {
 
 func (x *MirrorProgress_Exception) Reset() {
 	*x = MirrorProgress_Exception{}
-	mi := &file_mirror_proto_msgTypes[20]
+	mi := &file_mirror_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1800,7 @@ func (x *MirrorProgress_Exception) String() string {
 func (*MirrorProgress_Exception) ProtoMessage() {}
 
 func (x *MirrorProgress_Exception) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[20]
+	mi := &file_mirror_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1844,7 @@ type SiteCommand_Peer struct {
 
 func (x *SiteCommand_Peer) Reset() {
 	*x = SiteCommand_Peer{}
-	mi := &file_mirror_proto_msgTypes[21]
+	mi := &file_mirror_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1856,7 @@ func (x *SiteCommand_Peer) String() string {
 func (*SiteCommand_Peer) ProtoMessage() {}
 
 func (x *SiteCommand_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[21]
+	mi := &file_mirror_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,13 +1918,17 @@ type SiteCommand_Volume struct {
 	// For keep_changes: the volume has changed since the checkpoint, and a snapshot is to keep that.
 	IsDiverged    bool `protobuf:"varint,5,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	NeedsSnapshot bool `protobuf:"varint,6,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	// Backups keep them instead, and the later snapshots without a hold are deleted.
+	IsForked bool `protobuf:"varint,7,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
+	// The snapshots whose holds the successor lacks. They become local.
+	HeldSnapshots []uint64 `protobuf:"varint,8,rep,packed,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteCommand_Volume) Reset() {
 	*x = SiteCommand_Volume{}
-	mi := &file_mirror_proto_msgTypes[22]
+	mi := &file_mirror_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1940,7 @@ func (x *SiteCommand_Volume) String() string {
 func (*SiteCommand_Volume) ProtoMessage() {}
 
 func (x *SiteCommand_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[22]
+	mi := &file_mirror_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,6 +1998,20 @@ func (x *SiteCommand_Volume) GetNeedsSnapshot() bool {
 	return false
 }
 
+func (x *SiteCommand_Volume) GetIsForked() bool {
+	if x != nil {
+		return x.IsForked
+	}
+	return false
+}
+
+func (x *SiteCommand_Volume) GetHeldSnapshots() []uint64 {
+	if x != nil {
+		return x.HeldSnapshots
+	}
+	return nil
+}
+
 var File_mirror_proto protoreflect.FileDescriptor
 
 const file_mirror_proto_rawDesc = "" +
@@ -1955,7 +2063,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x11first_scanned_key\x18\x04 \x01(\fR\x0ffirstScannedKey\x125\n" +
 	"\x16revoked_administrators\x18\x05 \x03(\tR\x15revokedAdministrators\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x121\n" +
-	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x9e\x02\n" +
+	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xbb\x02\n" +
 	"\x0eMirroredVolume\x125\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x15.blindfs.SnapshotInfoR\n" +
@@ -1963,7 +2071,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\apending\x18\x02 \x03(\v2\x15.blindfs.SnapshotInfoR\apending\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12!\n" +
-	"\freport_count\x18\x04 \x01(\x04R\vreportCount\x12\x0e\n" +
+	"\freport_count\x18\x04 \x01(\x04R\vreportCount\x12\x1b\n" +
+	"\tis_forked\x18\x05 \x01(\bR\bisForked\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\v \x01(\tR\x04name\x12\x1d\n" +
@@ -1984,7 +2093,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x1aListMirroredVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xda\t\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x91\v\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2004,14 +2113,17 @@ const file_mirror_proto_rawDesc = "" +
 	"\x0freport_progress\x18\r \x01(\v2\x17.blindfs.MirrorProgressH\x00R\x0ereportProgress\x12)\n" +
 	"\x0fbegin_promotion\x18\x0e \x01(\bH\x00R\x0ebeginPromotion\x12+\n" +
 	"\x10finish_promotion\x18\x0f \x01(\rH\x00R\x0ffinishPromotion\x12\x18\n" +
-	"\asession\x18\x14 \x01(\x04R\asession\x1a\x92\x01\n" +
+	"\asession\x18\x14 \x01(\x04R\asession\x12!\n" +
+	"\fdevice_proof\x18\x15 \x01(\fR\vdeviceProof\x12)\n" +
+	"\x10creator_approval\x18\x16 \x01(\fR\x0fcreatorApproval\x12#\n" +
+	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x1a\x92\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\x12\x1d\n" +
 	"\n" +
-	"takes_over\x18\x05 \x01(\bR\ttakesOver\x1a\xda\x01\n" +
+	"takes_over\x18\x05 \x01(\bR\ttakesOver\x1a\x9e\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2021,7 +2133,9 @@ const file_mirror_proto_rawDesc = "" +
 	"\x0esnapshot_floor\x18\x04 \x01(\x04R\rsnapshotFloor\x12\x1f\n" +
 	"\vis_diverged\x18\x05 \x01(\bR\n" +
 	"isDiverged\x12%\n" +
-	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshotB\t\n" +
+	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshot\x12\x1b\n" +
+	"\tis_forked\x18\a \x01(\bR\bisForked\x12%\n" +
+	"\x0eheld_snapshots\x18\b \x03(\x04R\rheldSnapshotsB\t\n" +
 	"\acommand\"b\n" +
 	"\fSiteResponse\x12!\n" +
 	"\x04site\x18\x01 \x01(\v2\r.blindfs.SiteR\x04site\x12/\n" +
@@ -2048,12 +2162,15 @@ const file_mirror_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\x95\x01\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xb8\x01\n" +
 	"\x14ImportRecordsRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"\xc8\x02\n" +
+	"shardCount\x12!\n" +
+	"\fpurges_trash\x18\x04 \x01(\bR\vpurgesTrash\"4\n" +
+	"\x15ImportRecordsResponse\x12\x1b\n" +
+	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\"\xc8\x02\n" +
 	"\x13ImportWindowRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x12\n" +
@@ -2076,7 +2193,7 @@ func file_mirror_proto_rawDescGZIP() []byte {
 }
 
 var file_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_mirror_proto_goTypes = []any{
 	(Site_Role)(0),                      // 0: blindfs.Site.Role
 	(*Site)(nil),                        // 1: blindfs.Site
@@ -2098,19 +2215,20 @@ var file_mirror_proto_goTypes = []any{
 	(*ExportRecordsResponse)(nil),       // 17: blindfs.ExportRecordsResponse
 	(*ImportTarget)(nil),                // 18: blindfs.ImportTarget
 	(*ImportRecordsRequest)(nil),        // 19: blindfs.ImportRecordsRequest
-	(*ImportWindowRequest)(nil),         // 20: blindfs.ImportWindowRequest
-	(*MirrorProgress_Exception)(nil),    // 21: blindfs.MirrorProgress.Exception
-	(*SiteCommand_Peer)(nil),            // 22: blindfs.SiteCommand.Peer
-	(*SiteCommand_Volume)(nil),          // 23: blindfs.SiteCommand.Volume
-	(*SnapshotInfo)(nil),                // 24: blindfs.SnapshotInfo
-	(*SnapshotReference)(nil),           // 25: blindfs.SnapshotReference
-	(*ChangedKey)(nil),                  // 26: blindfs.ChangedKey
-	(*Inode)(nil),                       // 27: blindfs.Inode
-	(*VersionedValue)(nil),              // 28: blindfs.VersionedValue
-	(*OperationID)(nil),                 // 29: blindfs.OperationID
-	(*FileState)(nil),                   // 30: blindfs.FileState
-	(*Extent)(nil),                      // 31: blindfs.Extent
-	(*BlockRange)(nil),                  // 32: blindfs.BlockRange
+	(*ImportRecordsResponse)(nil),       // 20: blindfs.ImportRecordsResponse
+	(*ImportWindowRequest)(nil),         // 21: blindfs.ImportWindowRequest
+	(*MirrorProgress_Exception)(nil),    // 22: blindfs.MirrorProgress.Exception
+	(*SiteCommand_Peer)(nil),            // 23: blindfs.SiteCommand.Peer
+	(*SiteCommand_Volume)(nil),          // 24: blindfs.SiteCommand.Volume
+	(*SnapshotInfo)(nil),                // 25: blindfs.SnapshotInfo
+	(*SnapshotReference)(nil),           // 26: blindfs.SnapshotReference
+	(*ChangedKey)(nil),                  // 27: blindfs.ChangedKey
+	(*Inode)(nil),                       // 28: blindfs.Inode
+	(*VersionedValue)(nil),              // 29: blindfs.VersionedValue
+	(*OperationID)(nil),                 // 30: blindfs.OperationID
+	(*FileState)(nil),                   // 31: blindfs.FileState
+	(*Extent)(nil),                      // 32: blindfs.Extent
+	(*BlockRange)(nil),                  // 33: blindfs.BlockRange
 }
 var file_mirror_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Site.role:type_name -> blindfs.Site.Role
@@ -2120,36 +2238,36 @@ var file_mirror_proto_depIdxs = []int32{
 	3,  // 4: blindfs.CatalogPage.to:type_name -> blindfs.CatalogCursor
 	4,  // 5: blindfs.CatalogPage.records:type_name -> blindfs.CatalogRecord
 	7,  // 6: blindfs.CatalogPage.volumes:type_name -> blindfs.MirroredVolume
-	24, // 7: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
-	24, // 8: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
-	21, // 9: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
+	25, // 7: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
+	25, // 8: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
+	22, // 9: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
 	7,  // 10: blindfs.ListMirroredVolumesResponse.volumes:type_name -> blindfs.MirroredVolume
-	22, // 11: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
-	23, // 12: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
-	23, // 13: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
-	23, // 14: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
-	22, // 15: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
+	23, // 11: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
+	24, // 12: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
+	24, // 13: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
+	24, // 14: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
+	23, // 15: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
 	6,  // 16: blindfs.SiteCommand.apply_catalog:type_name -> blindfs.CatalogPage
-	23, // 17: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
-	23, // 18: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
+	24, // 17: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
+	24, // 18: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
 	8,  // 19: blindfs.SiteCommand.report_progress:type_name -> blindfs.MirrorProgress
 	1,  // 20: blindfs.SiteResponse.site:type_name -> blindfs.Site
 	7,  // 21: blindfs.SiteResponse.volume:type_name -> blindfs.MirroredVolume
-	25, // 22: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
-	26, // 23: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
-	27, // 24: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
-	28, // 25: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
-	26, // 26: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
+	26, // 22: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
+	27, // 23: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
+	28, // 24: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
+	29, // 25: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
+	27, // 26: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
 	15, // 27: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
 	18, // 28: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
 	15, // 29: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
 	18, // 30: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
-	29, // 31: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
-	30, // 32: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
-	31, // 33: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
-	31, // 34: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
-	32, // 35: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
-	24, // 36: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
+	30, // 31: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
+	31, // 32: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
+	32, // 33: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
+	32, // 34: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
+	33, // 35: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
+	25, // 36: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -2189,7 +2307,7 @@ func file_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mirror_proto_rawDesc), len(file_mirror_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

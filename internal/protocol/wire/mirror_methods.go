@@ -13,7 +13,7 @@ var (
 	ListMirroredVolumes = rpc.NewMethod[ListMirroredVolumesRequest, ListMirroredVolumesResponse](243, "ListMirroredVolumes", rpc.RoleMeta, rpc.RoleClient)
 	ListChangedVolumes  = rpc.NewMethod[ListChangedVolumesRequest, ListChangedVolumesResponse](244, "ListChangedVolumes", rpc.RoleMeta, rpc.RoleClient)
 	ExportRecords       = rpc.NewMethod[ExportRecordsRequest, ExportRecordsResponse](245, "ExportRecords", rpc.RoleMeta, rpc.RoleClient)
-	ImportRecords       = rpc.NewMethod[ImportRecordsRequest, Empty](246, "ImportRecords", rpc.RoleMeta, rpc.RoleClient)
+	ImportRecords       = rpc.NewMethod[ImportRecordsRequest, ImportRecordsResponse](246, "ImportRecords", rpc.RoleMeta, rpc.RoleClient)
 	ImportWindow        = rpc.NewMethod[ImportWindowRequest, Empty](247, "ImportWindow", rpc.RoleMeta, rpc.RoleClient)
 )
 

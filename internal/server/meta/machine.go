@@ -134,7 +134,9 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 	case kindRestoreEntries:
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
 	case kindImportRecords:
-		return applyMessage(payload, func(request *wire.ImportRecordsRequest) error { return namespace.ImportRecords(tx, entry, request) })
+		return applyRequest(payload, func(request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
+			return namespace.ImportRecords(tx, entry, request)
+		})
 	case kindImportWindow:
 		return applyMessage(payload, batch.ImportWindow)
 	case kindStepSnapshot:

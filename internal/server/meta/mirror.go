@@ -1,9 +1,10 @@
 package meta
 
 import (
-	"cmp"
 	"context"
+	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -35,12 +36,16 @@ func (s *Server) handleExportRecords(ctx context.Context, _ rpc.Peer, request *w
 	return serveRead(ctx, s.getVolumeShard(request.Volume), request, namespace.ExportRecords)
 }
 
-func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *wire.ImportRecordsRequest) (*wire.Empty, error) {
+func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
 	request.ShardCount = s.config.ShardCount
 	if err := namespace.ValidateImport(request); err != nil {
 		return nil, err
 	}
-	return s.proposeImport(ctx, request.Target, s.getVolumeShard(request.Target.Volume), kindImportRecords, request)
+	target := s.getVolumeShard(request.Target.Volume)
+	if err := s.admitImport(ctx, request.Target, target); err != nil {
+		return nil, err
+	}
+	return proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)
 }
 
 func (s *Server) handleImportWindow(ctx context.Context, _ rpc.Peer, request *wire.ImportWindowRequest) (*wire.Empty, error) {
@@ -48,17 +53,42 @@ func (s *Server) handleImportWindow(ctx context.Context, _ rpc.Peer, request *wi
 	if err != nil {
 		return nil, err
 	}
-	return s.proposeImport(ctx, request.Target, s.getFileShard(key.File), kindImportWindow, request)
+	target := s.getFileShard(key.File)
+	if err = s.admitImport(ctx, request.Target, target); err == nil {
+		_, err = proposeCommand[wire.Empty](ctx, target, kindImportWindow, request)
+	}
+	return &wire.Empty{}, err
 }
 
-// proposeImport proposes a command of the standby's owner. A later owner first ends that session in every shard.
-func (s *Server) proposeImport(ctx context.Context, round *wire.ImportTarget, target *shard, kind commandKind, request rpc.Message) (*wire.Empty, error) {
+// admitImport accepts a command of the standby's owner. A later owner first ends that session in every shard.
+// A rollback may use the disks' reserve.
+func (s *Server) admitImport(ctx context.Context, round *wire.ImportTarget, target *shard) error {
 	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) (err error) {
 		round.GenerationBase, err = cluster.CheckRound(reader, round)
 		return err
 	})
-	if err = cmp.Or(err, target.group.CheckSpace()); err == nil {
-		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
+	if err != nil || round.Snapshot == 0 {
+		return err
 	}
-	return &wire.Empty{}, err
+	return target.group.CheckSpace()
+}
+
+// GetMirrorLags returns this server's view of the site and, in a standby, the lag of each volume. One without a whole copy has none.
+func (s *Server) GetMirrorLags() (site *wire.Site, lags map[uint64]time.Duration, uncopiedCount int) {
+	group, lags := s.node.Group(format.ClusterGroup), map[uint64]time.Duration{}
+	site, _ = readLocal(group, cluster.GetSite) // A failure stops the server.
+	for after := ""; site.GetRole() == wire.Site_STANDBY; {
+		volumes, _ := readLocal(group, func(reader kv.Reader) []*wire.MirroredVolume { return cluster.ListMirroredVolumes(reader, after) })
+		if len(volumes) == 0 {
+			break
+		}
+		for _, volume := range volumes {
+			if after = volume.Name; volume.Checkpoint != nil {
+				lags[volume.Id] = max(0, s.config.WallClock().Sub(time.Unix(0, volume.InstantNs)))
+			} else if !chain.IsGroupName(volume.Name) {
+				uncopiedCount++
+			}
+		}
+	}
+	return site, lags, uncopiedCount
 }

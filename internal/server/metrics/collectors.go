@@ -32,6 +32,7 @@ func NewMetaCollector(server *meta.Server) prometheus.Collector {
 		if status := cache.getStatus(); status != nil {
 			w.writeCluster(status)
 			volumes.writeMetrics(w)
+			w.writeMirror(server)
 		}
 	})
 }

@@ -58,7 +58,7 @@ func applyCatalogPage(audited *auditWriter, site *wire.Site, page *wire.CatalogP
 
 // isValidCatalogRecord checks what the readers of each table assume.
 func isValidCatalogRecord(record *wire.CatalogRecord) bool {
-	if len(record.Key) < 2 || !slices.Contains(mirroredPrefixes, record.Key[0]) {
+	if len(record.Key) == 0 || !slices.Contains(mirroredPrefixes, record.Key[0]) {
 		return false
 	}
 	suffixSize, valueSize := len(record.Key)-1, len(record.Value)
@@ -67,7 +67,7 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 	}
 	switch record.Key[0] {
 	case prefixVolume:
-		return canDecode(&wire.Volume{})
+		return suffixSize > 0 && canDecode(&wire.Volume{})
 	case prefixSnapshot:
 		return suffixSize > 8 && canDecode(&wire.SnapshotInfo{})
 	case prefixAuditEntry:
@@ -76,7 +76,7 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 		return suffixSize > 8 && canDecode(&wire.Invitation{})
 	case prefixPerson:
 		return canDecode(&wire.Person{})
-	case prefixSchedule, prefixDueSchedule:
+	case prefixSchedule, prefixDueSchedule, prefixDefaultSchedule:
 		return canDecode(&wire.SnapshotSchedule{})
 	case prefixApproval:
 		_, err := chain.DecodeApproval(record.Value)
@@ -96,7 +96,7 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 	case prefixRole:
 		return record.IsDeleted || valueSize > 0
 	}
-	return true
+	return suffixSize > 0
 }
 
 func importCatalogRecord(tx kv.Writer, record *wire.CatalogRecord) {

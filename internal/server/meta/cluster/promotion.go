@@ -1,15 +1,10 @@
 package cluster
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"math"
-	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -58,7 +53,7 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 			forgetUncutSnapshots(tx, volume.Id, mirrored.Checkpoint.GetId(), math.MaxUint64)
 			mirrored.Pending = nil
 		}
-		mirrored.IsDiverged = false
+		mirrored.IsDiverged, mirrored.IsForked = false, false
 		if storeMirrored(tx, volume.Id, mirrored); !site.IsPlanned { // A revocation may be among the lost changes.
 			suspendAfterRecovery(tx, volume)
 		}
@@ -77,49 +72,4 @@ func purgeIncomplete(tx kv.Writer, volume *wire.Volume) {
 		clearDeletion(tx, volume, purgeTime)
 	}
 	purgeVolume(tx, volume)
-}
-
-func getUnmirroredName(site *wire.Site) string { return fmt.Sprint("unmirrored-", site.Epoch) }
-
-func (s *service) createUnmirroredSnapshot(ctx context.Context, peer rpc.Peer, volume uint64) error {
-	site, err := s.handleGetSite(ctx, peer, nil)
-	if err != nil {
-		return err
-	}
-	if site.Role != wire.Site_FENCED {
-		return newRoleConflict(site)
-	}
-	info := &wire.SnapshotInfo{Name: getUnmirroredName(site), Token: uint64(site.Epoch), IsLocal: true}
-	if _, err = s.createSnapshot(ctx, rpc.NoMutation, peer.Name, &wire.PendingSnapshot{Volume: volume, Info: info, IsMirror: true}); errors.Is(err, errcode.Exists) {
-		return fmt.Errorf("keep the unmirrored changes of volume %016x: %w", volume, err)
-	}
-	return err
-}
-
-// keepChanges gives a volume of a former primary the checkpoint from which its standby was promoted. Its later snapshots
-// become local. If it lacks that checkpoint, the snapshot of its unmirrored changes takes the place.
-func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume) error {
-	if site.Role != wire.Site_FENCED || site.IsPlanned {
-		return newRoleConflict(site)
-	}
-	if _, err := loadStoredVolume(tx, request.GetId(), true); err != nil {
-		return err
-	}
-	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged}, getUnmirroredName(site)
-	published := listSnapshots(tx, request.Id)
-	candidates := slices.Concat(listRetained(loadMirrored(tx, request.Id)), published)
-	if index := slices.IndexFunc(candidates, func(info *wire.SnapshotInfo) bool { return info.Id == request.Checkpoint }); index >= 0 {
-		kept.Checkpoint = candidates[index]
-	} else if kept.IsDiverged = true; request.NeedsSnapshot {
-		kept.Checkpoint = findSnapshot(tx, request.Id, name)
-	}
-	storeMirrored(tx, request.Id, kept)
-	for _, info := range published {
-		if info.Id > request.Checkpoint && !info.IsLocal {
-			tx.Delete(encodeSnapshotKey(request.Id, info.Name))
-			info.Name, info.IsLocal, info.IntervalSeconds = name+"-"+info.Name, true, 0
-			storeSnapshot(tx, request.Id, info)
-		}
-	}
-	return nil
 }

@@ -92,6 +92,9 @@ func applySiteCommand(tx *auditWriter, command *wire.SiteCommand) error {
 }
 
 func changeSite(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) error {
+	if site.Role == wire.Site_FENCED && (request.GetKeepChanges() != nil || request.GetFollow() != nil) && !request.MayOverwrite {
+		return errOperatorFailback
+	}
 	switch command := request.Command.(type) {
 	case *wire.SiteCommand_AttachStandby:
 		return attachStandby(site, command.AttachStandby)
@@ -261,9 +264,12 @@ func (s *service) handleChangeSite(ctx context.Context, peer rpc.Peer, command *
 	})
 }
 
-// prepareSiteCommand cuts the snapshot that command records.
+// prepareSiteCommand authorizes command, and cuts the snapshot that it records.
 func (s *service) prepareSiteCommand(ctx context.Context, peer rpc.Peer, command *wire.SiteCommand) error {
-	if volume := command.GetKeepChanges(); volume.GetNeedsSnapshot() {
+	if err := s.authorizeOverwrite(ctx, command); err != nil {
+		return err
+	}
+	if volume := command.GetKeepChanges(); volume.GetNeedsSnapshot() && command.MayOverwrite {
 		return s.createUnmirroredSnapshot(ctx, peer, volume.Id)
 	}
 	if volume := command.GetCommitRound(); volume != nil {

@@ -96,14 +96,27 @@ func ValidateImport(request *wire.ImportRecordsRequest) error {
 }
 
 // ImportRecords applies a wire.ImportRecordsRequest. A failure keeps the records before the one that failed.
-func ImportRecords(tx kv.Writer, entry consensus.Entry, request *wire.ImportRecordsRequest) error {
+func ImportRecords(tx kv.Writer, entry consensus.Entry, request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
 	if err := ValidateImport(request); err != nil {
-		return err
+		return nil, err
 	}
 	if isPast, err := content.CheckImport(tx, request.Target); err != nil || isPast {
-		return err
+		return &wire.ImportRecordsResponse{}, err
 	}
-	t := newTreeWriter(&preservingWriter{Writer: tx}, format.VolumeID(request.Target.Volume), entry)
+	t := newTreeWriter(&preservingWriter{Writer: tx}, format.VolumeID(request.Target.Volume), entry).withCommand(&wire.NamespaceCommand{ShardCount: request.ShardCount})
+	var ids []uint64
+	if request.PurgesTrash {
+		for _, record := range t.scanTrash(t.loadTrashSummary().FirstId, cleanupBatchSize) {
+			ids = append(ids, record.Id)
+		}
+		if err := t.purgeTrash(ids); err != nil {
+			return nil, err
+		}
+	}
+	return &wire.ImportRecordsResponse{HasTrash: len(ids) == cleanupBatchSize}, t.importRecords(request)
+}
+
+func (t treeWriter) importRecords(request *wire.ImportRecordsRequest) error {
 	for _, record := range request.Records {
 		file := format.FileID(record.Key.File)
 		if len(record.Key.NameHash) == 0 {

@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
+)
+
+var errOperatorFailback error = errcode.New(errcode.PermissionDenied, "a failback overwrites the volumes of the former primary, so its first run needs that cluster's configuration with the administrator's identity")
+
+// authorizeOverwrite sets MayOverwrite if, in each volume that command concerns, the proven device is an administrator
+// or a creator under its root key. An operator could otherwise erase a primary by making it a standby.
+func (s *service) authorizeOverwrite(ctx context.Context, command *wire.SiteCommand) error {
+	deviceKey, err := chain.VerifyDeviceProof(s.node.GetClusterID(), command.DeviceProof)
+	var rootKey []byte
+	if signed := command.CreatorApproval; verifySignature(chain.KindApproval, 0, signed) == nil {
+		if approval := (storedApproval{signed: signed}).decode(); bytes.Equal(approval.DeviceKey, deviceKey) {
+			rootKey = approval.Signer
+		}
+	}
+	if command.DeviceProof, command.CreatorApproval, command.MayOverwrite = nil, nil, false; err != nil {
+		return nil //nolint:nilerr // The state machine refuses the commands that need the proof.
+	}
+	return s.group.Read(ctx, func(reader kv.Reader) error {
+		mayOverwrite := func(volume *wire.Volume) bool {
+			return getRole(reader, deviceKey, volume.GetName()) == wire.Role_ADMIN || rootKey != nil && bytes.Equal(rootKey, getRootKey(reader, volume.GetId()))
+		}
+		if volume := command.GetKeepChanges(); volume != nil {
+			command.MayOverwrite = mayOverwrite(findVolume(reader, volume.Id))
+		} else if GetSite(reader).Role == wire.Site_FENCED {
+			command.MayOverwrite = !slices.ContainsFunc(listKeys(reader, []byte{prefixVolume}), func(key []byte) bool {
+				return !mayOverwrite(wire.DecodeStored[wire.Volume](reader.Get(key)))
+			})
+		}
+		command.MayOverwrite = command.MayOverwrite && !isDisabled(reader, deviceKey)
+		return nil
+	})
+}
+
+func getUnmirroredName(site *wire.Site) string { return fmt.Sprint("unmirrored-", site.Epoch) }
+
+func (s *service) createUnmirroredSnapshot(ctx context.Context, peer rpc.Peer, volume uint64) error {
+	site, err := s.handleGetSite(ctx, peer, nil)
+	if err != nil {
+		return err
+	}
+	if site.Role != wire.Site_FENCED {
+		return newRoleConflict(site)
+	}
+	info := &wire.SnapshotInfo{Name: getUnmirroredName(site), Token: uint64(site.Epoch), IsLocal: true}
+	_, err = s.createSnapshot(ctx, rpc.NoMutation, peer.Name, &wire.PendingSnapshot{Volume: volume, Info: info, IsMirror: true})
+	return err
+}
+
+// keepChanges gives a volume of a former primary the checkpoint from which its standby was promoted. Its later snapshots
+// become local. If it lacks that checkpoint, the snapshot of its unmirrored changes takes the place.
+func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume) error {
+	if site.Role != wire.Site_FENCED || site.IsPlanned {
+		return newRoleConflict(site)
+	}
+	if _, err := loadStoredVolume(tx, request.GetId(), true); err != nil {
+		return err
+	}
+	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked}, getUnmirroredName(site)
+	published := listSnapshots(tx, request.Id)
+	candidates := slices.Concat(listRetained(loadMirrored(tx, request.Id)), published)
+	if index := slices.IndexFunc(candidates, func(info *wire.SnapshotInfo) bool { return info.Id == request.Checkpoint }); index >= 0 {
+		kept.Checkpoint = candidates[index]
+	} else if kept.IsDiverged = true; request.NeedsSnapshot {
+		kept.Checkpoint = findSnapshot(tx, request.Id, name)
+	}
+	storeMirrored(tx, request.Id, kept)
+	for _, info := range published {
+		switch isLater := info.Id > request.Checkpoint; {
+		case info.IsLocal:
+		case isLater && request.IsForked && info.Hold == nil:
+			unpublishSnapshot(tx, request.Id, info)
+		case isLater || slices.Contains(request.HeldSnapshots, info.Id):
+			tx.Delete(encodeSnapshotKey(request.Id, info.Name))
+			info.Name, info.IsLocal, info.IntervalSeconds = name+"-"+info.Name, true, 0
+			storeSnapshot(tx, request.Id, info)
+		}
+	}
+	return nil
+}
