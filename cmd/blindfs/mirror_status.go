@@ -28,7 +28,7 @@ func describeMirrored(volumes []*wire.MirroredVolume, now time.Time) []mirroredV
 	for _, volume := range volumes {
 		row := mirroredVolume{Name: volume.Name, IsCopying: len(volume.Pending) > 0, IsDeleted: volume.IsDeleted}
 		if instant := time.Unix(0, volume.InstantNs).UTC(); volume.Checkpoint != nil {
-			row.Instant, row.LagSeconds = &instant, new(max(0, now.Sub(instant).Round(time.Millisecond).Seconds()))
+			row.Instant, row.LagSeconds = &instant, new(float64(max(0, now.Sub(instant).Milliseconds()))/1000)
 		}
 		if !chain.IsGroupName(volume.Name) {
 			described = append(described, row)

@@ -64,6 +64,7 @@ func TestPromotionKeepsFilesSnapshotsAndMembers(t *testing.T) {
 }
 
 func TestPromotionRollsBackUnfinishedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runPair(t, 2, func(t *testing.T, p *pair) {
 		ctx, volume := t.Context(), p.openDefault(p.east)
 		require.NoError(t, volume.WriteFile(ctx, "/large", bytes.Repeat([]byte{1}, 4<<20), 0o644))
@@ -92,6 +93,7 @@ func TestPromotionRollsBackUnfinishedRound(t *testing.T) {
 }
 
 func TestFailbackKeepsUnmirroredChanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runPair(t, 3, func(t *testing.T, p *pair) {
 		ctx, volume := t.Context(), p.openDefault(p.east)
 		w := newWorkload(volume, 3)

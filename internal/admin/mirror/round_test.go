@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -49,6 +50,7 @@ func TestFileReturnsFromTrash(t *testing.T) {
 }
 
 func TestCostFollowsChanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var exportedKeyCount, putBlockCount, roundCount atomic.Int64
 	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
 		switch request := request.(type) {
