@@ -18,10 +18,10 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-func (p *pair) openAs(c *simcluster.Cluster, device client.Config, name string) error {
+func (p *pair) openAs(c *simcluster.Cluster, device client.Config) error {
 	dialed, err := p.redial(c, device)
 	if err == nil {
-		_, err = dialed.OpenVolume(p.t.Context(), name)
+		_, err = dialed.OpenVolume(p.t.Context(), simcluster.VolumeName)
 	}
 	return err
 }
@@ -65,8 +65,8 @@ func TestPromotionKeepsPeopleWallsAndHolds(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, p.openVolume(alice, name).WriteFile(ctx, "/file", []byte("data"), 0o644))
 		p.west.AddPersonDevice(alice, "alice", "alice-desktop")
-		require.ErrorIs(t, p.openAs(p.west, devices["bob"], name), errcode.PermissionDenied)
-		require.ErrorIs(t, p.openAs(p.west, devices["carol"], name), errcode.PermissionDenied)
+		require.ErrorIs(t, p.openAs(p.west, devices["bob"]), errcode.PermissionDenied)
+		require.ErrorIs(t, p.openAs(p.west, devices["carol"]), errcode.PermissionDenied)
 		require.ErrorContains(t, p.openDefault(p.west).DeleteSnapshot(ctx, "held"), "legal hold")
 		leaver := p.west.NewClientConfig("unused")
 		leaver.Network = p.west.Net.NewHost("leaver", rpc.Peer{Role: rpc.RoleClient, Name: "leaver"})
@@ -124,7 +124,7 @@ func TestUnmirroredRevocation(t *testing.T) {
 		p.waitUntilMirrored(p.west)
 		p.killMirror(m)
 		require.NoError(t, administrator.Revoke(ctx, name, "mallory", ""))
-		require.NoError(t, p.openAs(p.east, alice, name))
+		require.NoError(t, p.openAs(p.east, alice))
 		for _, path := range []string{"/kept", "/trashed"} {
 			require.NoError(t, volume.WriteFile(ctx, path, []byte("under the lost key"), 0o644))
 		}
@@ -140,9 +140,9 @@ func TestUnmirroredRevocation(t *testing.T) {
 		revoked, err := p.redial(p.west, mallory)
 		require.NoError(t, err)
 		require.NoError(t, revoked.RotateKey(ctx, name))
-		require.ErrorIs(t, p.openAs(p.west, alice, name), errcode.Corrupt)
+		require.ErrorIs(t, p.openAs(p.west, alice), errcode.Corrupt)
 		p.confirm(p.west, heads)
-		require.NoError(t, p.openAs(p.west, alice, name))
+		require.NoError(t, p.openAs(p.west, alice))
 
 		startAll(p.east)
 		options := mirror.Options{}
@@ -163,12 +163,12 @@ func TestUnmirroredRevocation(t *testing.T) {
 
 		restored := p.openDefault(p.east)
 		require.NoError(t, restored.WriteFile(ctx, "/later", nil, 0o644))
-		require.NoError(t, p.openAs(p.east, alice, name))
+		require.NoError(t, p.openAs(p.east, alice))
 		require.ErrorContains(t, restored.DeleteSnapshot(ctx, "unmirrored-1-monday"), "legal hold")
 		trash, err := restored.ListTrash(ctx)
 		require.NoError(t, err)
 		require.Empty(t, trash)
 		time.Sleep(time.Second)
-		require.ErrorIs(t, p.openAs(p.west, alice, name), errcode.PermissionDenied)
+		require.ErrorIs(t, p.openAs(p.west, alice), errcode.PermissionDenied)
 	})
 }
