@@ -63,6 +63,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 				}
 			}
 			configureGarbageCollector(benchMemoryLimit)
+			configureLoadGenerator(file.MetaAddresses)
 			result, err := bench.Run(command.Context(), options)
 			if result == nil {
 				return err
