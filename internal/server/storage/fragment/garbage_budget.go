@@ -40,6 +40,8 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
+	// extraBytes is the garbage that is tolerated beyond targetDiskRatio.
+	extraBytes int64
 	// activeSegment has been the active segment since the round at activeTime.
 	activeSegment uint64
 	activeTime    time.Time
@@ -84,13 +86,13 @@ func (r *reclaimer) planRound(liveBytes, usedBytes, otherBytes int64) (tolerated
 	supersededBytes := min(r.estimatePutBytes(supersededLifetime), max(GetSupersededLimit(liveBytes), r.estimatePutBytes(MinDeletionDelay))+r.estimatePutBytes(deletionLag))
 	plaintextBytes := max(liveBytes-supersededBytes, 0) / format.SealedBlockSize * format.BlockSize
 	// The extra garbage is at most the puts of one reclaimInterval. Recent blocks are the likeliest to be superseded, so it saves much copying.
-	extraBytes := min(max(r.recentBytes-int64(maxBoundedPutRatio*float64(plaintextBytes)), 0)*overloadFactor, r.recentBytes)
+	r.extraBytes = min(max(r.recentBytes-int64(maxBoundedPutRatio*float64(plaintextBytes)), 0)*overloadFactor, r.recentBytes)
 	r.interval = reclaimInterval
-	if roundBytes := usedBytes/roundDivisor + extraBytes/4; r.recentBytes > roundBytes {
+	if roundBytes := usedBytes/roundDivisor + r.extraBytes/4; r.recentBytes > roundBytes {
 		r.interval = max(time.Duration(float64(reclaimInterval)*float64(roundBytes)/float64(r.recentBytes)), minReclaimInterval)
 	}
-	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval) - extraBytes/4
-	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor) + extraBytes
+	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval) - r.extraBytes/4
+	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor) + r.extraBytes
 }
 
 // GetSupersededLimit returns how many of a store's liveBytes may wait longer than MinDeletionDelay for their deletion. They

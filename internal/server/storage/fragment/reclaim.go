@@ -154,7 +154,8 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	// Garbage takes at most half of the headroom, and none that the largest put needs.
 	policy.toleratedBytes = max(min(toleratedBytes, (space.getHeadroom(usedBytes)-maxRecordSize)/2), 0)
 	policy.keepsSpares = space.canAllocate(0, false) && s.reclaimer.recentBytes >= int64(s.options.SegmentSize/idleDivisor)
-	policy.peakBytes = usedBytes + policy.toleratedBytes + usedBytes/copyDivisor + s.reclaimer.estimatePutBytes(s.reclaimer.interval)
+	// extraBytes follows the noise of the rate, which should not delete spares and create them again.
+	policy.peakBytes = usedBytes + policy.toleratedBytes + s.reclaimer.extraBytes/2 + usedBytes/copyDivisor + s.reclaimer.estimatePutBytes(s.reclaimer.interval)
 	segments := s.log.ListSegments()
 	policy.defersRotation = s.reclaimer.measureActiveAge(segments[len(segments)-1].Number)+s.reclaimer.interval < reclaimInterval
 	return policy
