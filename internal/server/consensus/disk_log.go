@@ -40,14 +40,12 @@ type pendingWrite struct {
 
 func (n *Node) openLog() (err error) {
 	n.log, err = segmentlog.Open(segmentlog.Options{
-		FS:                  n.config.FS,
-		Directory:           n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
-		SegmentSize:         n.config.LogSegmentBytes,
-		MaxSpareSegments:    segmentsPerCheckpoint + 1,
-		PreallocationBytes:  n.getLogReserveBytes(),
-		OnBatchDone:         n.rounds.runRound,
-		Executor:            n.executor,
-		IsSubmittedByCaller: true,
+		FS:                 n.config.FS,
+		Directory:          n.config.FS.PathJoin(n.config.Directory, logDirectoryName),
+		SegmentSize:        n.config.LogSegmentBytes,
+		MaxSpareSegments:   segmentsPerCheckpoint + 1,
+		PreallocationBytes: n.getLogReserveBytes(),
+		Executor:           n.executor,
 		// Append must never block, because it is called with a group locked and from the log's own
 		// callbacks. Each group bounds its share instead; see logWriter.isQueueFull.
 		MaxPendingBytes: math.MaxInt32,
@@ -133,7 +131,6 @@ func (w *logWriter) writeRecord(entry *raftpb.Entry) {
 	// A write that fails stays pending, and so holds back every later acknowledgement.
 	w.pendingWrites = append(w.pendingWrites, pendingWrite{byteCount: size, tickCount: g.tickCount})
 	w.pendingWriteBytes += size
-	g.node.rounds.pendingWriteBytes.Add(int64(size))
 	defer g.node.rounds.requestRound()
 	w.recordBuffer = slices.Grow(w.recordBuffer[:0], size)[:size]
 	_, err := record.MarshalToSizedBufferVT(w.recordBuffer)
@@ -161,7 +158,6 @@ func (w *logWriter) finishWrite(at segmentlog.Position, err error) {
 	w.pendingWrites[0] = pendingWrite{}
 	w.pendingWrites = w.pendingWrites[1:]
 	w.pendingWriteBytes -= write.byteCount
-	g.node.rounds.pendingWriteBytes.Add(-int64(write.byteCount))
 	w.deferredMessageCount -= len(write.deferredMessages)
 	for _, m := range write.deferredMessages {
 		g.send(m)

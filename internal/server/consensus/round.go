@@ -2,9 +2,6 @@ package consensus
 
 // Proposals, reads and messages only queue. A round, on the executor, turns the queues of all groups into entries, read
 // index requests and one message per peer, and its records share one write of the log. So the cost of Raft is per round.
-//
-// Under load a round waits for the previous write, which its records would have to wait for anyway. To Raft that is a
-// slower network, so safety does not depend on it (journal/metadata-rounds.md).
 
 import (
 	"sync/atomic"
@@ -14,53 +11,31 @@ import (
 	"github.com/blindfs/blindfs/internal/base/failstop"
 )
 
-const (
-	// minHoldingWriteBytes is the size from which a write delays the next round. It is that of about 12 commits. With
-	// fewer, few requests would share the round.
-	minHoldingWriteBytes = 2 << 10
-	// maxHoldDuration bounds that delay, so that a slow disk stalls neither reads nor the commits of the other servers.
-	maxHoldDuration = time.Millisecond
-)
-
 // roundScheduler runs a node's rounds and ticks.
 type roundScheduler struct {
 	node *Node
 	hook *executor.Hook
-	// isRequested is set while work waits for a round.
-	isRequested atomic.Bool
-	// isHolding is set while a round runs, and then until its write ends or holdTimer expires.
-	isHolding atomic.Bool
 	// hasDeferredMessages is set if a follower has got a deferred message since the last round.
 	hasDeferredMessages atomic.Bool
-	// pendingWriteBytes is the size of the records of all groups that are not durable yet.
-	pendingWriteBytes atomic.Int64
 
 	mutex     failstop.Mutex
 	dueGroups []*Group
 
 	// The executor owns these.
-	takenGroups                         []*Group
-	holdTimer, deferralTimer, tickTimer *executor.Timer
-	isDeferralTimerRunning              bool
-	nextTickTime                        time.Time
+	takenGroups              []*Group
+	deferralTimer, tickTimer *executor.Timer
+	isDeferralTimerRunning   bool
+	nextTickTime             time.Time
 }
 
 func (r *roundScheduler) initialize(n *Node) {
 	r.node = n
-	r.hook = n.executor.NewHook(func() {
-		if !r.isHolding.Load() {
-			r.runRound()
-		}
-	})
-	r.holdTimer, r.deferralTimer, r.tickTimer = n.executor.NewTimer(r.runRound), n.executor.NewTimer(r.sendDeferred), n.executor.NewTimer(r.tickGroups)
+	r.hook = n.executor.NewHook(r.runRound)
+	r.deferralTimer, r.tickTimer = n.executor.NewTimer(r.sendDeferred), n.executor.NewTimer(r.tickGroups)
 }
 
 // requestRound may be called on any goroutine.
-func (r *roundScheduler) requestRound() {
-	if !r.isRequested.Load() && !r.isRequested.Swap(true) && !r.isHolding.Load() {
-		r.hook.Schedule()
-	}
-}
+func (r *roundScheduler) requestRound() { r.hook.Schedule() }
 
 // addGroup makes the next round visit g, which is locked.
 func (r *roundScheduler) addGroup(g *Group) {
@@ -74,25 +49,13 @@ func (r *roundScheduler) addGroup(g *Group) {
 	r.requestRound()
 }
 
-// runRound also ends a hold. It runs on the executor.
+// runRound runs on the executor.
 func (r *roundScheduler) runRound() {
-	r.isHolding.Store(true)
-	if r.isRequested.Swap(false) {
-		r.proposeDueGroups()
-		r.node.log.Submit()
-		r.node.flushPeers()
-		if r.hasDeferredMessages.Swap(false) && !r.isDeferralTimerRunning {
-			r.isDeferralTimerRunning = true
-			r.deferralTimer.Reset(deferralInterval)
-		}
-		if r.pendingWriteBytes.Load() >= minHoldingWriteBytes {
-			r.holdTimer.Reset(maxHoldDuration)
-			return
-		}
-	}
-	r.holdTimer.Stop()
-	if r.isHolding.Store(false); r.isRequested.Load() {
-		r.hook.Schedule()
+	r.proposeDueGroups()
+	r.node.flushPeers()
+	if r.hasDeferredMessages.Swap(false) && !r.isDeferralTimerRunning {
+		r.isDeferralTimerRunning = true
+		r.deferralTimer.Reset(deferralInterval)
 	}
 }
 

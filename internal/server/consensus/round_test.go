@@ -37,46 +37,33 @@ func measureRead(t *testing.T, g *Group) time.Duration {
 	return time.Since(start)
 }
 
-func TestReadsUnderLoadShareTheRoundsOfWrites(t *testing.T) {
-	const syncDelay, requestInterval, requestCount = 500 * time.Microsecond, 25 * time.Microsecond, 1000
+func TestCommitsWaitForAtMostTwoSyncs(t *testing.T) {
+	const syncDelay = 500 * time.Microsecond
 	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
 		c.setSyncDelay(syncDelay)
-		countBatches := func() uint64 {
-			g.mutex.Lock()
-			defer g.mutex.Unlock()
-			return g.reads.readBatchCount
-		}
-		initialCount := countBatches()
 		var requests sync.WaitGroup
-		finishRequest := func(err error) {
-			assert.NoError(t, err)
-			requests.Done()
-		}
-		for range requestCount {
-			requests.Add(2)
-			g.ProposeAsync(make([]byte, 256), func(_ any, err error) { finishRequest(err) })
-			g.StartRead(finishRequest)
-			time.Sleep(requestInterval)
+		for range 100 {
+			requests.Add(1)
+			start := time.Now()
+			g.ProposeAsync(make([]byte, 1024), func(_ any, err error) {
+				assert.NoError(t, err)
+				assert.LessOrEqual(t, time.Since(start), 2*syncDelay+2*testNetworkDelay)
+				requests.Done()
+			})
+			time.Sleep(syncDelay / 4)
 		}
 		requests.Wait()
-		const syncCount = uint64(requestCount * requestInterval / syncDelay)
-		require.Less(t, countBatches()-initialCount, 3*syncCount)
 	})
 }
 
-func TestWriteDelaysReadsOnlyIfLargeAndOnlyBriefly(t *testing.T) {
-	for commandBytes, maxLatency := range map[int]time.Duration{
-		100:                  2 * testNetworkDelay,
-		minHoldingWriteBytes: 2*maxHoldDuration + 2*testNetworkDelay,
-	} {
-		runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
-			c.setSyncDelay(400 * time.Millisecond)
-			g.ProposeAsync(make([]byte, commandBytes), func(any, error) {})
-			for range 100 {
-				require.LessOrEqual(t, measureRead(t, g), maxLatency, "command of %d bytes", commandBytes)
-			}
-		})
-	}
+func TestWriteDelaysNoRead(t *testing.T) {
+	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
+		c.setSyncDelay(400 * time.Millisecond)
+		g.ProposeAsync(make([]byte, 4096), func(any, error) {})
+		for range 100 {
+			require.LessOrEqual(t, measureRead(t, g), 2*testNetworkDelay)
+		}
+	})
 }
 
 // The executor abandons each entry at its miss, and the group's goroutine applies it again.

@@ -16,20 +16,20 @@ func TestTurnOfExecutorIsOneWriteWithCallbacksOnIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := executor.New()
 		defer e.Close()
-		// Only the executor uses batchSizes, which the race detector checks.
-		batchSizes, resumed := []int{0}, make(chan struct{})
-		l, err := Open(Options{FS: vfs.NewMem(), Directory: "log", Executor: e, OnBatchDone: func() { batchSizes = append(batchSizes, 0) }})
+		// Only the executor uses batchSizes, which the race detector checks. A batch is pending until its callbacks have returned.
+		batchSizes, resumed := []int64{}, make(chan struct{})
+		l, err := Open(Options{FS: vfs.NewMem(), Directory: "log", Executor: e})
 		require.NoError(t, err)
 		e.Post(func() {
 			for range 3 {
-				_, err := l.Append(func(Position, error) { batchSizes[len(batchSizes)-1]++ }, []byte("record"))
+				_, err := l.Append(func(Position, error) { batchSizes = append(batchSizes, l.GetUsage().PendingBytes/(HeaderSize+6)) }, []byte("record"))
 				assert.NoError(t, err)
 				time.Sleep(time.Millisecond)
 			}
 		})
 		time.Sleep(time.Second)
 		synctest.Wait()
-		require.Equal(t, []int{3, 0}, batchSizes)
+		require.Equal(t, []int64{3, 3, 3}, batchSizes)
 
 		// A segment is sealed only after its callbacks have run.
 		e.Post(func() { <-resumed })

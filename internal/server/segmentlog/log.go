@@ -74,13 +74,9 @@ type Options struct {
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
-	// OnBatchDone, if set, runs after the callbacks of each group commit.
-	OnBatchDone func()
 	// Executor, if set, runs the callbacks instead of the writer goroutine, and a write starts only at the end of its
 	// turn. It must outlast the log, and must not call a method that waits.
 	Executor *executor.Executor
-	// IsSubmittedByCaller, with Executor, makes a write wait for Submit or Sync instead of the end of the turn.
-	IsSubmittedByCaller bool
 }
 
 // Usage is the size of a log.
@@ -106,7 +102,7 @@ type Log struct {
 	stopped   chan struct{} // closed when the writer goroutine has returned
 	// renewalPosition is where the writer goroutine preallocates again.
 	renewalPosition Position
-	// submitHook runs Submit. It is nil without Options.Executor.
+	// submitHook runs submitBatches. It is nil without Options.Executor.
 	submitHook *executor.Hook
 
 	mutex       failstop.Mutex // never held during I/O
@@ -156,7 +152,7 @@ func Open(options Options) (*Log, error) {
 	l := &Log{options: options, directory: directory, handles: handles, stopped: make(chan struct{})}
 	l.batchQueued.L, l.batchDone.L = &l.mutex, &l.mutex
 	if options.Executor != nil {
-		l.submitHook = options.Executor.NewHook(l.Submit)
+		l.submitHook = options.Executor.NewHook(l.submitBatches)
 	}
 	if err = l.recoverSegments(); err == nil {
 		l.tail.Segment = max(l.tail.Segment, options.MinSegment)
@@ -247,7 +243,7 @@ func (l *Log) waitForWriter(prepare func()) error {
 		b.callbacks = append(b.callbacks, callback{done: func(_ Position, err error) { result <- err }})
 	}
 	l.mutex.Unlock()
-	l.Submit()
+	l.submitBatches()
 	return <-result
 }
 

@@ -57,14 +57,14 @@ func (l *Log) getTailBatch() *batch {
 	l.queue = append(l.queue, b)
 	if b.isSubmitted = l.submitHook == nil; b.isSubmitted {
 		l.batchQueued.Signal()
-	} else if !l.options.IsSubmittedByCaller {
+	} else {
 		l.submitHook.Schedule()
 	}
 	return b
 }
 
-// Submit starts the write of the appended records.
-func (l *Log) Submit() {
+// submitBatches starts the write of the appended records.
+func (l *Log) submitBatches() {
 	l.mutex.Lock()
 	for _, b := range l.queue {
 		b.isSubmitted = true
@@ -215,9 +215,6 @@ func (l *Log) waitForCallbacks() {
 func (l *Log) deliverResults(b *batch, err error) {
 	for _, c := range b.callbacks {
 		c.done(c.position, err)
-	}
-	if l.options.OnBatchDone != nil {
-		l.options.OnBatchDone()
 	}
 	clear(b.callbacks)
 	l.mutex.Lock()

@@ -156,7 +156,6 @@ func Start(config Config) (*Server, error) {
 	for index, e := range executors {
 		s.forwardPools = append(s.forwardPools, rpc.NewPool(config.Network))
 		s.forwardPools[index].SetExecutor(e)
-		s.forwardPools[index].EnableBatching(rpc.RoleStorage)
 	}
 	var connectionCount atomic.Uint32 // Peers bring most of the puts, so their connections are spread too.
 	s.rpcServer.SetExecutorSelector(func(rpc.Peer) *executor.Executor { return executors[connectionCount.Add(1)%uint32(len(executors))] })
