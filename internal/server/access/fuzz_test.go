@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
@@ -63,7 +64,7 @@ func FuzzMemberRequests(f *testing.F) {
 // destructiveMethods delete or disable what the recorded requests name, after which most of those fail validation.
 var destructiveMethods = []string{
 	"DeleteVolume", "EndDeletion", "DeleteSnapshot", "CloseSession", "CancelInvitations", "StartEpoch", "RevokeAdministrator", "DisableDevices", "SetQuota",
-	"DrainServer", "RemoveServer", "ReplaceMember", "ForceRejoin", "Resume", "AddMetaServer", "ResizeMetadata",
+	"DrainServer", "RemoveServer", "ReplaceMember", "ForceRejoin", "Resume", "AddMetaServer", "ResizeMetadata", "ChangeSite",
 }
 
 func excludeMethods(methods []declaredMethod, names []string) []declaredMethod {
@@ -128,6 +129,7 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 			for _, node := range cluster.GetNodes() {
 				node.Start()
 			}
+			undoFence(t, cluster.Dial("promoter", nil))
 			volume := cluster.OpenVolume("reader")
 			actual, err := readFile(t, volume, file)
 			require.NoError(t, err)
@@ -135,6 +137,18 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 			createFile(t, volume, "new", data)
 		})
 	})
+}
+
+// undoFence returns a cluster to service that an administrator has fenced.
+func undoFence(t *testing.T, administrator *client.Client) {
+	site, err := mirror.GetSite(t.Context(), administrator)
+	require.NoError(t, err)
+	if site.Role == wire.Site_FENCED {
+		require.NoError(t, mirror.PromoteFenced(t.Context(), administrator))
+	}
+	if site.Role == wire.Site_FENCED || site.Epoch > 0 {
+		require.NoError(t, backup.ConfirmMembers(t.Context(), administrator, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+	}
 }
 
 // sendRaw sends encoded as it is, in the unknown fields of a wire.Empty. A panic in a handler gives Internal.

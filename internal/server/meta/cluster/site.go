@@ -241,6 +241,9 @@ func (s *service) handleChangeSite(ctx context.Context, peer rpc.Peer, command *
 		if err := s.config.Router.CheckCaller(peer); err != nil {
 			return nil, err
 		}
+		if command.GetLearnEpoch() == 0 {
+			return nil, errcode.New(errcode.PermissionDenied, "a metadata server may only report a site epoch")
+		}
 	}
 	if err := s.requireLevelEverywhere(ctx); err != nil {
 		return nil, err
