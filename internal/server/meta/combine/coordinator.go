@@ -122,7 +122,7 @@ func (c *Coordinator) updateQueue(key content.FileKey, create bool, change func(
 // process would not help, because the operation that caused it would be submitted to the next leader.
 func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	defer q.unlockAndReply()
 	if q.isRemoved {
 		return false
 	}
@@ -255,7 +255,7 @@ func (c *Coordinator) Admit(key content.FileKey, request *wire.CommitRequest, re
 }
 
 func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wire.CommitResponse, err error, reply CommitReply) {
-	isDeferred := false
+	isQueued := false
 	c.updateQueue(key, false, func(q *queue) {
 		if q.lease == held && q.observeShareRefusal(held, err) {
 			return // The holder's next commit is redirected to the queue.
@@ -283,18 +283,18 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 		default:
 			q.endLease(held, leaseFailed)
 		}
-		if response == nil {
+		if isQueued = response != nil; !isQueued {
 			return
 		}
-		response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
-		if isDeferred = q.isLoading && response.Next != nil; isDeferred {
-			q.deferredReplies = append(q.deferredReplies, func() {
-				response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
-				reply(response, err)
-			})
+		q.deferredReplies = append(q.deferredReplies, func() func() {
+			response.Next = q.getNextGrant(held.combinerID, held.grant.Lease)
+			return func() { reply(response, err) }
+		})
+		if !q.isLoading || q.getNextGrant(held.combinerID, held.grant.Lease) == nil {
+			q.sendDeferredReplies()
 		}
 	})
-	if !isDeferred {
+	if !isQueued {
 		reply(response, err)
 	}
 }

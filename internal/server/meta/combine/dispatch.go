@@ -76,11 +76,10 @@ func (q *queue) startLoad(loadCount int) {
 }
 
 func (q *queue) sendDeferredReplies() {
-	replies := q.deferredReplies
-	q.deferredReplies = nil
-	for _, reply := range replies {
-		reply()
+	for _, prepare := range q.deferredReplies {
+		q.dueReplies = append(q.dueReplies, prepare())
 	}
+	q.deferredReplies = nil
 }
 
 // newLookup returns the request for the base of a batch. It needs no lock.

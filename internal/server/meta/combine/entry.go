@@ -63,11 +63,19 @@ func (e *entry) isAwaited() bool {
 	return !e.isAnswered && (e.isArriving || slices.ContainsFunc(e.waiters, waiter.isLive))
 }
 
-func (e *entry) sendResponse(response *wire.SubmitResponse, err error) {
+// setAnswer reports false if e has its answer.
+func (e *entry) setAnswer(response *wire.SubmitResponse, err error) bool {
 	if e.isAnswered {
-		return
+		return false
 	}
 	e.isAnswered, e.response, e.err = true, response, err
+	return true
+}
+
+func (e *entry) sendResponse(response *wire.SubmitResponse, err error) {
+	if !e.setAnswer(response, err) {
+		return
+	}
 	for _, w := range e.waiters {
 		w.call.Reply(response, err)
 	}

@@ -26,7 +26,10 @@ type queue struct {
 	// isLoading is set while a goroutine waits for the state that dispatchBatch needs.
 	isLoading bool
 	// deferredReplies answer commits after the load, so that they can carry the next batch.
-	deferredReplies []func()
+	deferredReplies []func() (send func())
+	// dueReplies and answered are sent by unlockAndReply.
+	dueReplies []func()
+	answered   []answeredCalls
 	// unsealed holds the entries that have no copy for the combiner, until it is announced to them.
 	unsealed []*entry
 	lease    *lease
@@ -150,7 +153,10 @@ func (q *queue) deferIfUnsealed(e *entry) bool {
 
 // removeEntry answers an entry, unless it has its answer, and forgets it.
 func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) {
-	e.sendResponse(response, err)
+	if e.setAnswer(response, err) {
+		q.answered = append(q.answered, answeredCalls{e.waiters, response, err})
+		e.waiters = nil
+	}
 	if q.candidate == e {
 		q.endCandidacy(false)
 	}

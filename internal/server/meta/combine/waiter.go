@@ -80,7 +80,8 @@ func (q *queue) updateBatchWaiter() {
 func (q *queue) answerBatchWaiter() {
 	if w := q.batchWaiter; w != nil {
 		q.batchWaiter = nil
-		w.call.Reply(&wire.AwaitBatchResponse{Next: q.getNextGrant(w.request.CombinerId, w.request.LastLease)}, nil)
+		response := &wire.AwaitBatchResponse{Next: q.getNextGrant(w.request.CombinerId, w.request.LastLease)}
+		q.dueReplies = append(q.dueReplies, func() { w.call.Reply(response, nil) })
 	}
 }
 
@@ -114,5 +115,28 @@ func (q *queue) endOldWaits() {
 	}
 	if q.waiterTimer = nil; hasWaiters {
 		q.startWaiterTimer(max(nextDelay, minWaiterScanInterval))
+	}
+}
+
+// answeredCalls are the calls of an entry that has left the queue.
+type answeredCalls struct {
+	waiters  []waiter
+	response *wire.SubmitResponse
+	err      error
+}
+
+// unlockAndReply sends the replies of an update. The combiner's is first, so that it works on the next batch while the
+// clients of the last one are answered.
+func (q *queue) unlockAndReply() {
+	dueReplies, answered := q.dueReplies, q.answered
+	q.dueReplies, q.answered = nil, nil
+	q.mutex.Unlock()
+	for _, send := range dueReplies {
+		send()
+	}
+	for _, calls := range answered {
+		for _, w := range calls.waiters {
+			w.call.Reply(calls.response, calls.err)
+		}
 	}
 }
