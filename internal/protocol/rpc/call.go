@@ -30,6 +30,12 @@ func (c Call[Response]) Reply(response *Response, err error) {
 	c.call.reply(any(response).(Message), err)
 }
 
+// ReplyDirectly is Reply, but writes on this goroutine. It keeps a burst of replies to many connections off their executors.
+func (c Call[Response]) ReplyDirectly(response *Response, err error) {
+	c.call.isReplyDirect.Store(true)
+	c.Reply(response, err)
+}
+
 // RunOnWorker replies with the result of handle, which runs on a goroutine and may block. ctx ends at the caller's deadline, with the
 // connection, or when handle returns.
 func (c Call[Response]) RunOnWorker(handle func(ctx context.Context) (*Response, error)) {

@@ -213,12 +213,13 @@ type serverCall struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// caller and account are those of conn, unless the request was forwarded.
-	caller    Peer
-	account   *account
-	handler   *handler
-	header    header
-	startTime time.Time
-	finished  atomic.Bool
+	caller        Peer
+	account       *account
+	handler       *handler
+	header        header
+	startTime     time.Time
+	finished      atomic.Bool
+	isReplyDirect atomic.Bool
 	// memory is the call's part of account.requestMemory, and reservedBytes of account.reservations.
 	memory, reservedBytes int64
 	// payloadBuffer holds the request if it is borrowed, while payloadUserCount is positive.
@@ -334,6 +335,10 @@ func (call *serverCall) sendResponse(response Message) error {
 	}
 	call.handler.counters.responseBytes.Add(uint64(size))
 	err := call.conn.enqueue(header{payloadSize: size, kind: kindResponse, callID: call.header.callID}, response)
-	call.conn.sender.flush(0)
+	if call.isReplyDirect.Load() {
+		call.conn.sender.flushNow(0)
+	} else {
+		call.conn.sender.flush(0)
+	}
 	return err
 }

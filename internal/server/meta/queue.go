@@ -105,6 +105,15 @@ func (c *submitCall) Reply(response *wire.SubmitResponse, err error) {
 	}
 }
 
+// ReplyDirectly implements combine.Call.
+func (c *submitCall) ReplyDirectly(response *wire.SubmitResponse, err error) {
+	if err != nil || response.GetGrant() != nil {
+		c.Reply(response, err)
+	} else {
+		c.Call.ReplyDirectly(response, nil)
+	}
+}
+
 func (c *submitCall) addBlocks(ctx context.Context, grant *wire.Grant) *wire.SubmitResponse {
 	lookup := &wire.LookupRequest{Volume: c.request.Volume, File: c.request.File, Relay: c.request.Relay}
 	current := c.server.addBlocks(ctx, lookup, grant.Current, true)

@@ -16,6 +16,7 @@ const minWaiterScanInterval = timing.Tick
 // Call is a request that awaits its reply, as in rpc.Call. Its methods must not block, or use the Coordinator.
 type Call[Response any] interface {
 	Reply(response *Response, err error)
+	ReplyDirectly(response *Response, err error)
 	IsAbandoned() bool
 	GetDeadline() (deadline time.Time, hasDeadline bool)
 }
@@ -134,9 +135,18 @@ func (q *queue) unlockAndReply() {
 	for _, send := range dueReplies {
 		send()
 	}
+	if len(answered) <= maxInlineBatchOperations {
+		sendAnswers(answered, Call[wire.SubmitResponse].Reply)
+		return
+	}
+	// An executor that wrote these would not read the combiner's commit, or wake the writer of its grant, for milliseconds.
+	go sendAnswers(answered, Call[wire.SubmitResponse].ReplyDirectly)
+}
+
+func sendAnswers(answered []answeredCalls, reply func(Call[wire.SubmitResponse], *wire.SubmitResponse, error)) {
 	for _, calls := range answered {
 		for _, w := range calls.waiters {
-			w.call.Reply(calls.response, calls.err)
+			reply(w.call, calls.response, calls.err)
 		}
 	}
 }

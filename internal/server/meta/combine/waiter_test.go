@@ -32,6 +32,8 @@ func (c *recordedCall[Response]) Reply(response *Response, err error) {
 	c.replyCount, c.response, c.err = c.replyCount+1, response, err
 }
 
+func (c *recordedCall[Response]) ReplyDirectly(response *Response, err error) { c.Reply(response, err) }
+
 func (c *recordedCall[Response]) IsAbandoned() bool { return c.isAbandoned.Load() }
 
 func (*recordedCall[Response]) GetDeadline() (time.Time, bool) { return time.Time{}, false }
