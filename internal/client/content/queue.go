@@ -93,7 +93,10 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 	request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
 	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
 		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
-	if len(t.mutations) == 1 && t.mutations[0].isQueueable() && !t.isCombiningDisabled && (t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID)) {
+	if len(t.mutations) != 1 || !t.mutations[0].isQueueable() || t.isCombiningDisabled {
+		return request
+	}
+	if request.Queued.CopyNumber = uint32(t.disclosures.count); t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID) {
 		if request.CandidateId = session.NewNonce() | 1; combinerID != 0 {
 			request.Queued = t.sealCopy(combinerID)
 			if client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {

@@ -1588,7 +1588,7 @@ type QueuedOperation struct {
 	// Empty if the client knows no combiner. The seal binds the other three fields.
 	SealedOperation []byte `protobuf:"bytes,2,opt,name=sealed_operation,json=sealedOperation,proto3" json:"sealed_operation,omitempty"`
 	CombinerId      uint64 `protobuf:"fixed64,3,opt,name=combiner_id,json=combinerId,proto3" json:"combiner_id,omitempty"`
-	// Counts the sealed copies of the operation. A combiner accepts each copy once.
+	// Counts the sealed copies of the operation. A combiner accepts each copy once. Without a copy, it has the count so far.
 	CopyNumber    uint32 `protobuf:"varint,4,opt,name=copy_number,json=copyNumber,proto3" json:"copy_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

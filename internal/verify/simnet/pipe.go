@@ -16,8 +16,11 @@ const (
 	// windowSize stands for the socket buffers of both ends.
 	windowSize = 4 << 20
 	// segmentSize is the unit in which a frame crosses a link with limited bandwidth.
-	segmentSize         = 16 << 10
-	defaultReorderDelay = 10 * time.Millisecond
+	segmentSize              = 16 << 10
+	packetSize               = 1448
+	minRetransmissionTimeout = 200 * time.Millisecond
+	maxRetransmissionTimeout = 3 * time.Second
+	defaultReorderDelay      = 10 * time.Millisecond
 )
 
 // pipe is one direction of a connection. Net.mutex guards it.
@@ -106,8 +109,22 @@ func (p *pipe) drawDelay(limit time.Duration) time.Duration {
 	return time.Duration(p.random.Int64N(int64(max(limit, 0)) + 1))
 }
 
+// drawRetransmissionDelay models TCP. Later packets reveal a loss within a round trip, but a frame's last packet waits for
+// a timeout, which doubles with each loss.
+func (p *pipe) drawRetransmissionDelay(size int, faults Faults) (delay time.Duration) {
+	roundTrip := faults.MinDelay + faults.MaxDelay
+	for lostCount := float64(size/packetSize) * faults.PacketLossRate; lostCount >= 1; lostCount *= faults.PacketLossRate {
+		delay += roundTrip
+	}
+	for timeout := minRetransmissionTimeout + roundTrip; timeout < maxRetransmissionTimeout && p.drawEvent(faults.PacketLossRate); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}
+
 func (p *pipe) schedule(data []byte, faults Faults, reorder bool) {
 	f := &frame{data: data, arrivalTime: time.Now().Add(faults.MinDelay + p.drawDelay(faults.MaxDelay-faults.MinDelay))}
+	f.arrivalTime = f.arrivalTime.Add(p.drawRetransmissionDelay(len(data), faults))
 	if f.arrivalTime.Before(p.orderedTime) {
 		f.arrivalTime = p.orderedTime
 	}

@@ -29,6 +29,8 @@ type Faults struct {
 	// (10 ms if it is 0) without delaying later frames.
 	ReorderRate  float64
 	ReorderDelay time.Duration
+	// PacketLossRate selects packets that TCP must send again. That delays their frame and those behind it.
+	PacketLossRate float64
 	// ResetRate selects frames at which the connection is reset.
 	ResetRate float64
 	// BytesPerSecond limits each direction of each connection. 0 means no limit.

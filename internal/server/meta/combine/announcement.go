@@ -22,10 +22,14 @@ const (
 // announcements limits the operations that are asked to seal a copy for one combiner.
 type announcements struct {
 	credit int
+	// withheld holds the entries of queue.unsealed for which canSealCopy was false.
+	withheld []*entry
 	// lastRefill is the credit that was last added because the announced clients did not submit again.
 	lastRefill int
-	// expectedSlots holds the operations that have left the queue, and that their clients are to submit again.
-	expectedSlots map[slotKey]bool
+	// expectedSlots holds the operations that have left the queue, and that their clients are to submit again, with
+	// their next copy counts. expectedCopies is the histogram of those.
+	expectedSlots  map[slotKey]int
+	expectedCopies copyHistogram
 	// timer ends the wait for those at deadline. It is nil while it is not running.
 	timer    *time.Timer
 	deadline time.Time
@@ -73,20 +77,43 @@ func (q *queue) announceCombiner() {
 	for ; len(q.unsealed) > 0 && c.credit > 0; q.unsealed[0], q.unsealed = nil, q.unsealed[1:] {
 		e := q.unsealed[0]
 		if e.isAwaited() {
+			if !q.canSealCopy(e) {
+				c.withheld = append(c.withheld, e)
+				continue
+			}
 			c.credit--
-			q.expectResubmission(e)
+			q.expectResubmission(e, e.getCopyCount()+1)
 		}
 		q.removeEntry(e, &wire.SubmitResponse{CombinerId: c.id}, nil)
 	}
-	if len(q.unsealed) > 0 && c.timer == nil {
+	if len(q.unsealed)+len(c.withheld) > 0 && c.timer == nil {
 		q.extendResubmissionDeadline(idleTimeout)
 	}
 }
 
+// releaseWithheld makes announceCombiner consider the withheld entries again.
+func (q *queue) releaseWithheld() {
+	if c := q.combiner; c != nil && len(c.withheld) > 0 {
+		q.unsealed, c.withheld = append(slices.DeleteFunc(c.withheld, func(e *entry) bool { return e.isAnswered }), q.unsealed...), nil
+	}
+}
+
 // expectResubmission keeps the combiner's term open for an entry that is about to return to its client.
-func (q *queue) expectResubmission(e *entry) {
-	q.combiner.expectedSlots[e.getSlot()] = true
+func (q *queue) expectResubmission(e *entry, copyCount int) {
+	c := q.combiner
+	c.removeExpectedSlot(e.getSlot())
+	c.expectedSlots[e.getSlot()] = min(copyCount, maxCopyCount)
+	c.expectedCopies[min(copyCount, maxCopyCount)]++
 	q.extendResubmissionDeadline(min(idleTimeout+2*e.getRoundTrip(), maxResubmissionTimeout))
+}
+
+func (a *announcements) removeExpectedSlot(slot slotKey) (wasExpected bool) {
+	copyCount, wasExpected := a.expectedSlots[slot]
+	if wasExpected {
+		delete(a.expectedSlots, slot)
+		a.expectedCopies[copyCount]--
+	}
+	return wasExpected
 }
 
 func (q *queue) extendResubmissionDeadline(timeout time.Duration) {
@@ -105,6 +132,8 @@ func (q *queue) extendResubmissionDeadline(timeout time.Duration) {
 			}
 			c.timer = nil
 			clear(c.expectedSlots)
+			c.expectedCopies = copyHistogram{}
+			q.releaseWithheld()
 			if c.credit == 0 && q.lease == nil { // No commit is going to add credit.
 				c.lastRefill = min(max(2*c.lastRefill, initialAnnouncementCredit), maxAnnouncementCredit)
 				c.credit = c.lastRefill

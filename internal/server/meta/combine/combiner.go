@@ -60,7 +60,7 @@ func (q *queue) electCandidate(e *entry) {
 	if c := q.combiner; c != nil && (c.isDraining || q.needsProbe(e) || !isMuchNearer(e.getRoundTrip(), c.roundTrip) || time.Since(q.preemptedAt) < preemptionInterval) {
 		return
 	}
-	if c := q.combiner; c != nil && len(q.unsealed) > 0 && time.Since(c.termStart) < backlogPeriod {
+	if c := q.combiner; c != nil && len(q.unsealed)+len(c.withheld) > 0 && time.Since(c.termStart) < backlogPeriod {
 		return
 	}
 	q.candidate, e.isCombiningDisabled = e, true
@@ -101,7 +101,7 @@ func (q *queue) endCandidacy(hasCommitted bool) {
 	q.retireCombiner()
 	elected := &combiner{
 		id: candidate.request.CandidateId, session: candidate.getSlot().session, roundTrip: candidate.getRoundTrip(),
-		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]bool{}},
+		announcements: announcements{credit: initialAnnouncementCredit, expectedSlots: map[slotKey]int{}},
 		contactTime:   time.Now(), termStart: time.Now(), termEnd: time.Now().Add(termDuration), batchByteLimit: minBatchBytes,
 	}
 	elected.idleTimer = time.AfterFunc(progressInterval, func() {
@@ -127,6 +127,7 @@ func (q *queue) retireCombiner() {
 		if c.idleTimer.Stop(); c.timer != nil {
 			c.timer.Stop()
 		}
+		q.releaseWithheld()
 		q.combiner = nil
 	}
 }

@@ -22,7 +22,7 @@
 // # Terms and batches
 //
 // An operation can be sealed for only four combiners. So the leader tells 32 at first, and 4 more for each
-// operation that the combiner commits.
+// operation that the combiner commits. It tells only a few of those that have wasted two or three (copy_limit.go).
 //
 // The combiner stays however slow the leader is, because another client's connection would be in TCP slow start.
 // Its term ends after 200 ms without work, 30 s after its own last mutation, when a much nearer client has
@@ -162,7 +162,7 @@ func (c *Coordinator) getQueue(key content.FileKey, create bool) *queue {
 	defer c.mutex.Unlock()
 	q := c.queues[key]
 	if q == nil && create {
-		q = &queue{coordinator: c, key: key}
+		q = &queue{coordinator: c, key: key, failureTime: time.Now()}
 		c.queues[key] = q
 	}
 	return q

@@ -106,7 +106,7 @@ func (q *queue) takeBatch(reader kv.Reader) []*entry {
 		}
 		if !e.isCombiningDisabled && e.hasAccessChanged() {
 			if e.isAwaited() {
-				q.expectResubmission(e)
+				q.expectResubmission(e, e.getCopyCount())
 			}
 			q.removeEntry(e, &wire.SubmitResponse{}, nil) // The gate decides about its resubmission.
 			continue

@@ -166,11 +166,15 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	ended.stopTimers()
 	q.lease = nil
 	q.clearOverdue()
+	if result == leaseFailed && ended.owner == nil {
+		q.failureTime = time.Now()
+	}
 	if result == leaseCommitted {
 		q.committedLease, q.committedAt = ended, time.Now()
 		if ended.owner != nil && ended.owner == q.candidate {
 			q.endCandidacy(true)
 		} else if q.hasCombiner(ended.combinerID) {
+			q.releaseWithheld()
 			if q.combiner.recordCommit(ended); q.isTermOver() {
 				q.combiner.isDraining = true
 			}

@@ -58,6 +58,7 @@ type refusalNotice struct {
 // shareRefusal follows the lease of an append that was refused with NoSpace. In a long queue it tells the other
 // appends, whose clients fail those that need as many blocks on the same base and submit the rest again.
 func (q *queue) shareRefusal(refused *lease) {
+	q.releaseWithheld()
 	base, blockCount := refused.grant.Current.GetState(), refused.draftBlockCount
 	if q.refusals.count == 0 || q.refusals.generation != base.GetGeneration() {
 		q.refusals = refusalSeries{generation: base.GetGeneration(), notices: map[slotKey]refusalNotice{}}

@@ -19,6 +19,8 @@ type queue struct {
 	isRemoved bool
 	// entries holds the waiting entries and those of the lease.
 	entries map[slotKey]*entry
+	// queuedCopies counts entries.
+	queuedCopies copyHistogram
 	// waiting is in FIFO order. It can hold answered entries, which dispatchBatch skips.
 	waiting []*entry
 	// taken is the batch that grantNextLease is forming.
@@ -47,6 +49,8 @@ type queue struct {
 	lastSlot        slotKey
 	lastSlotStart   time.Time
 	hasSingleWriter bool
+	// failureTime is when the queue was created or dropped, or when a batch last failed.
+	failureTime time.Time
 	// committedAt is when a lease last ended with a commit.
 	committedAt time.Time
 	// refusedAt is when an append's lease last ended with NoSpace.
@@ -104,13 +108,12 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 	e.hasAccessChanged = hasAccessChanged
 	q.observeSubmission(e)
 	if c := q.combiner; c != nil {
-		e.isConsumed = c.isDraining && !c.expectedSlots[e.getSlot()]
-		delete(c.expectedSlots, e.getSlot())
+		e.isConsumed = !c.removeExpectedSlot(e.getSlot()) && c.isDraining
 	}
 	if old := q.entries[e.getSlot()]; old != nil {
 		oldID, newID := old.request.Queued.Operation, request.Queued.Operation
 		switch {
-		case old.hasOperation(newID):
+		case old.hasOperation(newID) && !q.isOutdatedBy(old, e):
 			old.isArriving = true
 			q.dispatchBatch()
 			return old, nil
@@ -129,6 +132,7 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 		q.entries = map[slotKey]*entry{}
 	}
 	q.entries[e.getSlot()] = e
+	q.queuedCopies[e.getCopyCount()]++
 	if e.getSlot() != q.lastSlot {
 		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
 	}
@@ -140,6 +144,11 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 	}
 	q.dispatchBatch()
 	return e, nil
+}
+
+// isOutdatedBy reports whether old is from a delayed request, which would make its client seal a copy after that of newer.
+func (q *queue) isOutdatedBy(old, newer *entry) bool {
+	return !old.isCombiningDisabled && !q.isCombinable(old) && newer.request.Queued.CopyNumber > old.request.Queued.CopyNumber
 }
 
 // deferIfUnsealed adds an entry to q.unsealed unless the combiner or its own client can apply it.
@@ -162,6 +171,7 @@ func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) 
 	}
 	if q.entries[e.getSlot()] == e {
 		delete(q.entries, e.getSlot())
+		q.queuedCopies[e.getCopyCount()]--
 		q.coordinator.queuedBytes.Add(-e.getSize())
 	}
 }
@@ -200,12 +210,14 @@ func (q *queue) dropEntries(err error) {
 	if q.lease != nil {
 		q.lease.stopTimers()
 	}
+	q.failureTime = time.Now()
+	q.releaseWithheld()
 	q.lease, q.waiting, q.unsealed = nil, nil, nil
 	q.clearOverdue()
 	q.stopRecallTimer()
 	for _, e := range q.entries {
 		if q.combiner != nil {
-			q.expectResubmission(e)
+			q.expectResubmission(e, e.getCopyCount())
 		}
 		q.removeEntry(e, &wire.SubmitResponse{}, err)
 	}

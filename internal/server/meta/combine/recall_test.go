@@ -43,7 +43,7 @@ func TestExpiryOfAnotherLeaseEndsOnlyTheTermOfASilentCombiner(t *testing.T) {
 			waiting, q := f.submitAfterRecall(0), f.getQueue(content.FileKey{Volume: 1, File: f.file}, false)
 			q.tryUpdate(func(q *queue) {
 				q.combiner = &combiner{id: 7, session: 3, contactTime: time.Now(), idleTimer: time.NewTimer(time.Hour)}
-				q.combiner.expectedSlots = map[slotKey]bool{}
+				q.combiner.expectedSlots = map[slotKey]int{}
 			})
 			for range 4 {
 				if time.Sleep(LeaseTimeout / 4); isRenewing {
