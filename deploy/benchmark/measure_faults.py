@@ -5,12 +5,13 @@ faults: injects each fault of a metadata leader and of a storage server under an
 large: starts many storage servers, and measures the idle metadata servers and the marking of one as down.
 crowd: connects thousands of clients at once, and counts the elections.
 
-To cut a leader off from the clients, run it as root in a network namespace of its own: unshare --net. That fault is skipped otherwise.
+To cut a leader off from the clients, run it as root with nft in a network namespace of its own: unshare --net. That fault is skipped otherwise.
 """
 
 import argparse
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -51,8 +52,12 @@ class Cluster:
     def send_signal(self, name: str, number: int) -> None:
         os.kill(self.get_nodes()[name]["pid"], number)
 
-    def count_elections(self) -> int:
-        return sum(path.read_text().count("became leader") for path in self.directory.glob("nodes/meta-*/server.log"))
+    def count_log_lines(self, text: str) -> int:
+        return sum(path.read_text().count(text) for path in self.directory.glob("nodes/meta-*/server.log"))
+
+    def count_leader_changes(self) -> tuple[int, int]:
+        """Return the number of all changes, and of the handovers that balance the leaders."""
+        return self.count_log_lines("became leader"), self.count_log_lines("reason=rank")
 
     def get_cpu_seconds(self, name: str) -> float:
         fields = Path(f"/proc/{self.get_nodes()[name]['pid']}/stat").read_text().split()
@@ -122,7 +127,7 @@ FAULTS: dict[str, Callable[[Cluster, str], None]] = {
 
 
 def measure_faults(cluster: Cluster, options: argparse.Namespace) -> None:
-    names = [name for name in options.fault or FAULTS if name != "leader-cut-off" or is_network_private()]
+    names = [name for name in options.fault or FAULTS if name != "leader-cut-off" or is_network_private() and shutil.which("nft")]
     start_time = time.time() + options.warmup
     duration = f"{BASELINE_SECONDS + WINDOW_SECONDS * len(names)}s"
     benches = cluster.start_benches(options.clients or 512, options.rate, start_time, "--duration", duration)
@@ -157,14 +162,15 @@ def measure_large_cluster(cluster: Cluster, options: argparse.Namespace) -> None
 
 def measure_crowd(cluster: Cluster, options: argparse.Namespace) -> None:
     time.sleep(12)  # The preferred leaders take over.
-    election_count, start_time = cluster.count_elections(), time.time()
+    before, start_time = cluster.count_leader_changes(), time.time()
     client_count = options.clients or 5000
     benches = cluster.start_benches(client_count, options.rate, None, "--duration", "3s", "--data-size", "64M")
     while any(bench.poll() is None for bench in benches) and json.loads(cluster.run_command("status", "--json"))["sessions"] < client_count * 0.99:
         time.sleep(0.2)
     print(f"{client_count} sessions after {time.time() - start_time:.1f} s")
     collect_results(benches)
-    print(f"{cluster.count_elections() - election_count} elections")
+    change_count, balancing_count = (after - earlier for after, earlier in zip(cluster.count_leader_changes(), before))
+    print(f"{change_count} changes of leader, of which {balancing_count} balanced the leaders")
 
 
 def main() -> None:
