@@ -24,3 +24,16 @@ IDs of no file add no record, so a reader of a small volume cannot reach its lim
 - The first version drained its queue in the server's `Close`, for up to 1 s. The simulation closes a server to crash it, so that would have changed every fault's timing. Only a process that stops drains now.
 - Every simulated test passed while each real metadata server panicked in its first lookup: only the simulation sets `WallClock`.
 - A filter by path at first missed the earlier reads of a file that had been renamed, and one damaged name failed the whole command.
+
+## Cost
+
+The commit before the audit against the one with it, alternating, on 32 cores (AMD EPYC), with `mixed` and 512 clients:
+
+| Run | Before | With the audit |
+| --- | --- | --- |
+| A quiet machine, 15 s after 10 s: mutations/s | 18,246; 18,197; 23,286 | 17,292; 19,288; 22,819 |
+| A load average near 58, 10 s after 4 s: µs of CPU per mutation, metadata | 188; 181; 182 | 178; 182; 181 |
+| The same, storage | 267; 256; 260 | 251; 255; 252 |
+| `small-files`, one pair of 8 s: files/s, and µs of the metadata servers per file | 6,862; 741 | 7,224; 784 |
+
+The three pairs have ratios of 0.95, 1.06 and 0.98, so no cost of `mixed` shows beyond the noise. All of its clients are one device, so it adds few records. Many devices, and the time of `audit files` on a large volume, were not measured.
