@@ -17,3 +17,9 @@ func DeriveID(id format.FileID, purpose string) format.FileID {
 	digest := sha256.Sum256(append(id[:], purpose...))
 	return format.FileID(digest[:format.IDSize])
 }
+
+// DeriveNamedID is DeriveID for the part of a file that has name, which servers cannot guess from the result. It uses
+// the key of the first epoch, so that all clients agree. The slash keeps its hash apart from that of every entry.
+func (m *Manager) DeriveNamedID(id format.FileID, purpose, name string) format.FileID {
+	return DeriveID(id, purpose+string(m.volume.Keys().File(id).HashName("/"+name, 1)))
+}

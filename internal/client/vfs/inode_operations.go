@@ -67,6 +67,7 @@ type Locks interface {
 	HasLostLocks() bool
 	HasLocksOfHandle(id format.FileID, handle uint64) bool
 	NewAuxiliaryManager() *lock.Manager
+	DeriveNamedID(id format.FileID, purpose, name string) format.FileID
 }
 
 // volumeOperations concern the volume as a whole.

@@ -67,9 +67,10 @@ func (v *volume) acquireNode(info namespace.Info, streamName string) *node {
 	if n == nil {
 		n = &node{nodeKey: key, volume: v, gate: semaphore.NewWeighted(int64(exclusiveGate)), rangesReleased: make(chan struct{})}
 		n.isPublished = (info.Mode.IsRegular() || streamName != "") && !v.isSnapshot()
-		n.claimTable, n.rangeTable = lock.DeriveID(key.id, "share modes:"+key.foldedStream), key.id
+		n.claimTable, n.rangeTable = lock.DeriveID(key.id, "share modes"), key.id
 		if streamName != "" {
-			n.rangeTable = lock.DeriveID(key.id, "byte ranges:"+key.foldedStream)
+			n.claimTable = v.inodes.DeriveNamedID(key.id, "share modes", key.foldedStream)
+			n.rangeTable = v.inodes.DeriveNamedID(key.id, "byte ranges", key.foldedStream)
 		}
 		if v.inodes != nil {
 			n.inodes = v.requireLocksOf(n)
