@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
@@ -33,7 +34,10 @@ func BenchmarkSyncedWrites(b *testing.B) {
 	mount := exec.Command(devclustertest.GetExecutable(b), "mount", mountpoint, "--config", cluster.ConfigPath())
 	require.NoError(b, mount.Start())
 	defer func() { require.NoError(b, cmp.Or(mount.Process.Signal(os.Interrupt), mount.Wait())) }()
-	require.Eventually(b, func() bool { _, err := os.Stat(filepath.Join(mountpoint, ".snapshots")); return err == nil }, time.Minute, 10*time.Millisecond)
+	require.Eventually(b, func() bool {
+		var status unix.Statfs_t
+		return unix.Statfs(mountpoint, &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC
+	}, time.Minute, 10*time.Millisecond)
 
 	type writer struct {
 		model      []byte
