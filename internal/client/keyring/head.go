@@ -46,15 +46,19 @@ func StoreInvitedHead(directory string, invitation *wire.InvitationSecret) error
 func (k *Keyring) advanceHead(trust Trust) error {
 	path, count := getHeadPath(trust.HeadDirectory, k.volume.Id), len(k.volume.Keyring)
 	head := k.appendAuthority(fmt.Appendf(nil, headFormat, format.Version, count, chain.Hash(k.volume.Keyring[count-1])))
-	return advanceFile(path, head, func() (bool, error) {
+	isCurrent := false
+	err := advanceFile(path, head, func() (_ bool, err error) {
 		stored, _ := os.ReadFile(path) // checkHead reports an error.
-		isCurrent, err := checkHead(path, k.volume)
-		if errors.Is(err, errcode.Corrupt) && k.supersedesHead(stored, trust.Promotion) {
+		if isCurrent, err = checkHead(path, k.volume); errors.Is(err, errcode.Corrupt) && k.supersedesHead(stored, trust.Promotion) {
 			return false, nil
 		}
 		// A head that an invitation or an earlier release has written has only its first line.
 		return isCurrent && bytes.Count(stored, []byte("\n")) > 1, err
 	})
+	if isCurrent {
+		return nil // The directory may be read-only.
+	}
+	return err
 }
 
 // advanceFile stores content at path, unless check fails or reports that the file is current. Processes
