@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 )
@@ -16,6 +17,9 @@ const (
 // defaultCacheBytes is what a server of either role takes without cache_bytes.
 const defaultCacheBytes = 512 << 20
 
+// maxHugeHeapSize bounds the runtime's tables for a heap that is still unused, which take 1 MiB per GiB.
+const maxHugeHeapSize = min(16<<30, math.MaxInt/4)
+
 // configureGarbageCollector trades memory for CPU time up to memoryLimit. The environment variables
 // GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(memoryLimit int64) {
@@ -25,4 +29,10 @@ func configureGarbageCollector(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
 	}
+}
+
+// configureBusyHeap is configureGarbageCollector for a process that need not return memory to the system when it is idle.
+func configureBusyHeap(memoryLimit int64) {
+	configureGarbageCollector(memoryLimit)
+	enableHugePages(int(min(memoryLimit, debug.SetMemoryLimit(-1), maxHugeHeapSize)))
 }

@@ -70,7 +70,7 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 	if err != nil {
 		return err
 	}
-	configureGarbageCollector(memoryLimit + cmp.Or(server.CacheBytes, defaultCacheBytes))
+	configureBusyHeap(memoryLimit + cmp.Or(server.CacheBytes, defaultCacheBytes))
 	logger, err := f.newLogger(command.ErrOrStderr())
 	if err != nil {
 		return err
