@@ -1,6 +1,7 @@
 package content_test
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,5 +161,27 @@ func TestLastWriterReturnsToDirectCommits(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		remaining.stop()
 		require.Zero(t, observer.submitCount.Load())
+	})
+}
+
+func TestFewNearbyAppendersShareEachBatch(t *testing.T) {
+	const appenderCount = 4
+	var observer queueObserver
+	simcluster.Run(t, simcluster.Options{Observe: observer.observeRequest}, func(t *testing.T, cluster *simcluster.Cluster) {
+		reader := cluster.OpenVolume("reader")
+		file := clienttest.CreateFile(t, reader, nil)
+		var volumes []*client.Volume
+		for index := range appenderCount {
+			_, volume := openDistantVolume(t, cluster, fmt.Sprint("appender", index), newRoundTrip(time.Duration(index+2)*100*time.Microsecond))
+			volumes = append(volumes, volume)
+		}
+		for _, node := range cluster.GetNodes() {
+			node.SetSyncDelay(time.Millisecond)
+		}
+		a := startAppendersOn(t, volumes, file)
+		time.Sleep(500 * time.Millisecond)
+		a.stop()
+		a.requireExactly(t, clienttest.ReadFile(t, reader, file))
+		require.Greater(t, int64(len(a.records)), 3*observer.batchCount.Load())
 	})
 }

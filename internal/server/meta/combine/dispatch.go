@@ -43,7 +43,11 @@ func (q *queue) dispatchAfterLoads(loadCount int) {
 // grantNextLease can be abandoned at any read. q.taken then has the entries that must return to the head of the queue.
 func (q *queue) grantNextLease(reader kv.Reader) error {
 	for ; q.lease == nil && len(q.waiting) > 0; q.taken = nil {
-		if err := q.grantLease(reader, q.takeBatch(reader)); err != nil {
+		batch := q.takeBatch(reader)
+		if q.shouldLinger(batch) {
+			return nil
+		}
+		if err := q.grantLease(reader, batch); err != nil {
 			return err
 		}
 	}

@@ -171,6 +171,7 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	}
 	if result == leaseCommitted {
 		q.committedLease, q.committedAt = ended, time.Now()
+		q.linger.recordCommit(ended)
 		if ended.owner != nil && ended.owner == q.candidate {
 			q.endCandidacy(true)
 		} else if q.hasCombiner(ended.combinerID) {

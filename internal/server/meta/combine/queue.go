@@ -35,6 +35,7 @@ type queue struct {
 	// unsealed holds the entries that have no copy for the combiner, until it is announced to them.
 	unsealed []*entry
 	lease    *lease
+	linger   linger
 	// committedLease is the last lease that ended with a commit.
 	committedLease *lease
 	// combiner is nil while no queued operation can be combined.
@@ -133,6 +134,7 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 	}
 	q.entries[e.getSlot()] = e
 	q.queuedCopies[e.getCopyCount()]++
+	q.linger.recordSubmission(e)
 	if e.getSlot() != q.lastSlot {
 		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
 	}
