@@ -34,6 +34,12 @@ The CPU profile showed only half of the time that the kernel counts, so I first 
 
 The simulation's figures for 60,000 devices are in [the manual](../docs/scale.md#many-devices).
 
+5,000 clients had their sessions after 4.9 and 5.3 s, without an error. Each of those two runs of 47 s had one change of leader. It was probably the handover that balances the leaders, which a
+local run showed too, but the script did not tell them apart then.
+
+The faults were not measured at 70% of the capacity. One run on a busy machine, with 128 clients at 1,500 mutations/s, had a longest call of 216 ms for a hung storage server, 69 ms for a killed
+one, and 730 ms for a leader that was cut off from the clients.
+
 ## What failed
 
 - Counting messages showed 39 per second for each idle storage server, where 3 were expected. After a leader had handed a shard over, it declined each watch but answered each poll as a
