@@ -5,6 +5,25 @@
 The main job's number is the offered rate at a p99 of 20 ms, in steady state. It was below 8,000/s, although the closed loop did 20,000/s and a lone write took 2 ms.
 No entry said where that time went, or why a third of the CPUs stayed idle.
 
+## Result
+
+**The target of 30,000/s is missed, and no steady run reached a p99 of 20 ms.** The collapse is gone: 14,000/s is held, where its p99 was 1,100 ms. Each row is another VM, and the hosts differed more than the builds.
+
+| Steady | Offered | p50 ms | p99 ms | Device MB/s |
+| --- | --- | --- | --- | --- |
+| Before | 14,000, of which 13,000 completed | 197 | 1,098 | 719 |
+| The first two changes of compaction; `bench` with 32 processors | 10,000 | 17 | 335 | 613 |
+| The same with 12, and one collection in `bench` | 14,000 | 11 | 149 | 735 |
+| The same without that collection, the hold and the batches of forwards | 14,000 | 9.4 | 30 | 718 |
+| Nearly all changes, and huge pages | 14,000 | 9.5 | 62 | 716 |
+| All changes, with 16 uncommitted entries | 12,500 | 12 | 74 | 730 |
+| The same | 9,000 | 10 | 48 | 577 |
+
+No steady run wrote over 735 MB/s, although the disk takes 2,400 for one second. So the host probably limits the sustained rate, which I did not test directly, and bytes are the next thing to save:
+up to 13,000/s, the promise of 1.5 times the data still makes compaction copy more than is put. Smaller windows of copies, of 128 KiB, gave a p99 of 185 ms in one run at 12,500/s.
+
+**Recovery from overload is not shown.** Beside 6,000/s from 256 clients, 1,024 more ran a closed loop for 30 s. No operation failed, but that load ended only 4 s before the measurement did, with a backlog of 2 s left.
+
 ## Method
 
 A throwaway build had histograms around each operation, call, executor turn, log write and Raft proposal, and an environment variable for each option. I also read Go's execution
@@ -90,7 +109,10 @@ Short, at 15,000/s, two runs each:
 | That many processors, with 4 and 2 executors | 8.51 / 6.88 | 46 / 30 | 320 / 327 |
 | `Gosched` before an executor sleeps | 8.54 / 7.54 | 35 / 40 | 336 / 334 |
 
-[A high limit of entries once collapsed the rate](raft-pipeline.md), when each command made its own. Rounds now batch them by turn.
+**The limit is now 4.** In the closed loop, 16 gave the rate of 2 (19,900 and 19,800/s) for 298 µs of metadata CPU time instead of 251. `BenchmarkCluster` with 16 / 128 / 2,048 commits in flight had medians of
+11,700 / 60,700 / 206,000 per second with a limit of 2, 12,500 / 71,400 / 291,000 with 4, and 7,900 / 55,300 / 212,000 with 16 (three alternating runs on a busy machine). I did not run `mixed` with 4.
+
+Not kept, with the p50 / p99 of two runs against 9.9 / 31 and 6.4 / 37: time slices of 100 µs for the executors alone (8.1 / 42 and 6.8 / 30), and sending entries to both followers at once (6.7 / 31 and 6.1 / 29).
 
 Pinning the servers and the clients to separate CPUs gave a p99 of 19 ms twice at 16,000/s, against 27 to 110 without. A later series on a busy host did not confirm that, and the long waits behind other threads
 remained. Several clusters on one machine would also take the same CPUs, so `dev up` pins nothing.
@@ -108,6 +130,8 @@ At 12,000/s with a collection every 3 to 4 s:
 
 I had blamed the assists. Without them a collection is as harmful, and the heap profile is flat. So `bench` collects a quarter as often, and takes 3/8 of the CPUs beside local servers. The SDK's calls are unchanged.
 Real clients have a heap each, but this **is a change of the measurement**: a comparison with an earlier release must set `GOGC=1600` and `GOMAXPROCS` for its `bench`.
+
+`random-read` with 64 clients made 56,400/s with 12 processors, and 49,600 with 32.
 
 ## The lone write
 

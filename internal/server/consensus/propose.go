@@ -20,8 +20,9 @@ const (
 	maxEntryCommands = 256
 	maxEntryBytes    = 256 << 10
 	// Commands wait in the queue, and so share an entry, while this many entries are uncommitted.
-	// Below it, a command waits only for the next round. See journal/tail-latency.md.
-	maxUncommittedEntries = 16
+	// A full entry waits only for the higher limit. See journal/tail-latency.md.
+	maxUncommittedEntries     = 4
+	maxUncommittedFullEntries = 16
 )
 
 type callback = func(result any, err error)
@@ -122,7 +123,11 @@ func (p *proposer) isEntryDue() bool {
 	if len(p.queuedCommands) == 0 || p.isTransferring {
 		return false
 	}
-	return g.log.getLastIndex()-g.commitIndex < maxUncommittedEntries && !g.writer.isQueueFull() && !g.applier.isQueueFull()
+	limit := uint64(maxUncommittedEntries)
+	if len(p.queuedCommands) >= maxEntryCommands || p.queuedBytes >= maxEntryBytes {
+		limit = maxUncommittedFullEntries
+	}
+	return g.log.getLastIndex()-g.commitIndex < limit && !g.writer.isQueueFull() && !g.applier.isQueueFull()
 }
 
 // proposeNextEntry packs queued commands into an entry, if one is due, and reports whether it did.

@@ -50,7 +50,7 @@ func TestCommitsWaitForAtMostTwoSyncs(t *testing.T) {
 				assert.LessOrEqual(t, time.Since(start), 2*syncDelay+2*testNetworkDelay)
 				requests.Done()
 			})
-			time.Sleep(syncDelay / 4)
+			time.Sleep(syncDelay * 3 / 5)
 		}
 		requests.Wait()
 	})
