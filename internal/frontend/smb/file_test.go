@@ -132,7 +132,7 @@ func waitForChanges(directory *smbclient.File) (message.Message, error) {
 func TestChangeNotification(t *testing.T) {
 	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
 		directory, secondConnection := alice.openFile("", winfs.ReadData, winfs.ShareAll), alice.connectAgain()
-		time.AfterFunc(time.Minute, func() { secondConnection.openFile("local", readWrite, 0) })
+		time.AfterFunc(changeDelay, func() { secondConnection.openFile("local", readWrite, 0) })
 		response, err := waitForChanges(directory)
 		require.NoError(t, err)
 		require.Equal(t, []string{"local"}, parseNames(t, response))
@@ -141,10 +141,10 @@ func TestChangeNotification(t *testing.T) {
 
 		for _, contents := range []string{"", "more"} {
 			start := time.Now()
-			time.AfterFunc(time.Minute, func() { bob.writeFile("remote", contents) })
+			time.AfterFunc(changeDelay, func() { bob.writeFile("remote", contents) })
 			_, err = waitForChanges(directory)
 			require.Equal(t, ntstatus.NotifyEnumDir, err)
-			require.WithinRange(t, time.Now(), start.Add(time.Minute), start.Add(time.Minute+15*time.Second))
+			require.WithinRange(t, time.Now(), start.Add(changeDelay), start.Add(changeDelay+15*time.Second))
 			time.Sleep(time.Second)
 		}
 	})
@@ -156,7 +156,7 @@ func TestDeletionOfDirectoryEndsItsWatches(t *testing.T) {
 			directory := alice.openFile(`matter\`, winfs.ReadData, winfs.ShareAll)
 			deleted := deleter.openFile("matter", winfs.Delete, winfs.ShareAll)
 			errs := make(chan error)
-			time.AfterFunc(time.Minute, func() { errs <- errors.Join(deleted.SetInfo(message.ClassDisposition, true), deleted.Close()) })
+			time.AfterFunc(changeDelay, func() { errs <- errors.Join(deleted.SetInfo(message.ClassDisposition, true), deleted.Close()) })
 			_, err := waitForChanges(directory)
 			require.Equal(t, ntstatus.DeletePending, err)
 			require.NoError(t, errors.Join(<-errs, directory.Close()))

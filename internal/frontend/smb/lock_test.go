@@ -55,9 +55,9 @@ func TestRangeLocksExcludeThoseOfSDK(t *testing.T) {
 		require.NoError(t, other.Lock(vfs.ExclusiveLock, 10, 1))
 		require.Equal(t, ntstatus.LockNotGranted, file.Lock(10, 1, tryShared))
 		start := time.Now()
-		time.AfterFunc(time.Minute, func() { _ = other.Unlock(10, 1) })
+		time.AfterFunc(changeDelay, func() { _ = other.Unlock(10, 1) })
 		require.NoError(t, file.Lock(10, 1, message.LockShared))
-		require.GreaterOrEqual(t, time.Since(start), time.Minute)
+		require.GreaterOrEqual(t, time.Since(start), changeDelay)
 		require.Equal(t, 1, alice.InterimCount)
 	})
 }

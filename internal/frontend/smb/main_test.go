@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,9 @@ func TestMain(m *testing.M) { os.Exit(devclustertest.Run(m)) }
 
 const (
 	shareName = "share"
-	readWrite = winfs.GenericRead | winfs.GenericWrite
+	// changeDelay is how long a test lets a request wait.
+	changeDelay = 5 * time.Second
+	readWrite   = winfs.GenericRead | winfs.GenericWrite
 )
 
 var credential = ntlm.Credential{User: "user", Password: "password"}

@@ -15,7 +15,7 @@ import (
 )
 
 // sessionExpiry is long enough for a silent client to lose its session.
-const sessionExpiry = 2 * time.Minute
+const sessionExpiry = 30 * time.Second
 
 func TestShareModesHoldWithinAndBetweenLaptops(t *testing.T) {
 	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
