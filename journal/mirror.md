@@ -47,5 +47,10 @@ It passed 120 seeds. Five planted defects were each caught: no rollback, no flag
 
 ## Measured
 
-The figures are in [sites.md](../docs/sites.md#recovery-point-and-time). On the shared machine, at a load average of 40 to 85, the primary's p99 at 2,000 changes/s was 47 ms without the mirror and 122 ms with it (one run each).
-Two runs with 4 processors per process had a p99 of 5 s, for which I have no run without the mirror. I did not profile the 45 s of the confirmation.
+The figures are in [sites.md](../docs/sites.md#recovery-point-and-time). The lag and the promotion meet their targets. **The cost to the primary's p99 misses its target of 20% by far:** 4.5, 5.1 and 5.7 s at 10,000 changes/s,
+against 29 and 103 ms without the mirror. A third run without it had 7.1 s, while its CPUs waited 690 s for the host. On a shared machine at 2,000/s, one run each gave 47 and 122 ms.
+
+I have not found the cause. A round is an unpaced burst of up to 256 windows with 32 puts each, and the standby shared the primary's cores and disk. The primary also retains each overwritten block, and sweeps those after
+each round. A run with `--bandwidth`, and one with scheduled snapshots and no mirror, would separate the two. I did not profile the 45 s of the confirmation either.
+
+A tester found that a failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).

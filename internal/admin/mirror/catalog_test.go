@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -170,5 +171,29 @@ func TestUnmirroredRevocation(t *testing.T) {
 		require.Empty(t, trash)
 		time.Sleep(time.Second)
 		require.ErrorIs(t, p.openAs(p.west, alice), errcode.PermissionDenied)
+	})
+}
+
+func TestFailbackBacksUpDeletedVolume(t *testing.T) {
+	options := mirror.Options{BackupDirectory: t.TempDir()}
+	runPair(t, 12, func(t *testing.T, p *pair) {
+		ctx, administrator := t.Context(), p.dial(p.east)
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.killMirror(m)
+		require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/unmirrored", []byte("data"), 0o644))
+		require.NoError(t, administrator.DeleteVolume(ctx, simcluster.VolumeName))
+		p.promote(p.west)
+		_, err := mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), options)
+		require.NoError(t, err)
+		paths, err := filepath.Glob(filepath.Join(options.BackupDirectory, "*.backup"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		summary, err := backup.Verify(bytes.NewReader(content))
+		require.NoError(t, err)
+		require.NotZero(t, summary.SealedBytes)
 	})
 }

@@ -57,6 +57,13 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 
 // planKeeping completes request, and writes the backups that it needs.
 func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volume, volume, successor *wire.MirroredVolume) error {
+	if volume.IsDeleted && request.IsDiverged { // The successor's catalog deletes it again, if it has that deletion.
+		undeletion := &wire.SiteCommand_Volume{Id: volume.Id, Undeletes: true}
+		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: undeletion}}); err != nil {
+			return err
+		}
+		volume.IsDeleted = false
+	}
 	own, err := listSnapshots(ctx, m.standby, volume)
 	if err != nil {
 		return err
@@ -113,9 +120,6 @@ func (m *mirror) sharesKeyring(ctx context.Context, volume, successor *wire.Mirr
 
 // backUpVolume writes backups, which have their own keyrings, of a volume and its snapshots after checkpoint.
 func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, snapshots []*wire.SnapshotInfo, checkpoint uint64) error {
-	if volume.IsDeleted {
-		return nil
-	}
 	if m.options.BackupDirectory == "" {
 		return errcode.New(errcode.InvalidArgument, "the primary lacks the volume or its newest key, so no snapshot can keep them; pass --backup-dir, which then gets a backup")
 	}

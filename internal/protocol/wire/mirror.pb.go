@@ -1922,6 +1922,8 @@ type SiteCommand_Volume struct {
 	IsForked bool `protobuf:"varint,7,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
 	// The snapshots whose holds the successor lacks. They become local.
 	HeldSnapshots []uint64 `protobuf:"varint,8,rep,packed,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
+	// The command only undeletes the volume, so that a backup can read it.
+	Undeletes     bool `protobuf:"varint,9,opt,name=undeletes,proto3" json:"undeletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2014,13 @@ func (x *SiteCommand_Volume) GetHeldSnapshots() []uint64 {
 	return nil
 }
 
+func (x *SiteCommand_Volume) GetUndeletes() bool {
+	if x != nil {
+		return x.Undeletes
+	}
+	return false
+}
+
 var File_mirror_proto protoreflect.FileDescriptor
 
 const file_mirror_proto_rawDesc = "" +
@@ -2093,7 +2102,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x1aListMirroredVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x91\v\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xaf\v\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2123,7 +2132,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\x12\x1d\n" +
 	"\n" +
-	"takes_over\x18\x05 \x01(\bR\ttakesOver\x1a\x9e\x02\n" +
+	"takes_over\x18\x05 \x01(\bR\ttakesOver\x1a\xbc\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2135,7 +2144,8 @@ const file_mirror_proto_rawDesc = "" +
 	"isDiverged\x12%\n" +
 	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshot\x12\x1b\n" +
 	"\tis_forked\x18\a \x01(\bR\bisForked\x12%\n" +
-	"\x0eheld_snapshots\x18\b \x03(\x04R\rheldSnapshotsB\t\n" +
+	"\x0eheld_snapshots\x18\b \x03(\x04R\rheldSnapshots\x12\x1c\n" +
+	"\tundeletes\x18\t \x01(\bR\tundeletesB\t\n" +
 	"\acommand\"b\n" +
 	"\fSiteResponse\x12!\n" +
 	"\x04site\x18\x01 \x01(\v2\r.blindfs.SiteR\x04site\x12/\n" +

@@ -65,8 +65,15 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 	if site.Role != wire.Site_FENCED || site.IsPlanned {
 		return newRoleConflict(site)
 	}
-	if _, err := loadStoredVolume(tx, request.GetId(), true); err != nil {
+	volume, err := loadStoredVolume(tx, request.GetId(), true)
+	if err != nil {
 		return err
+	}
+	if request.Undeletes {
+		if purgeTime := getPurgeTime(tx, volume.Name); purgeTime != 0 {
+			clearDeletion(tx, volume, purgeTime)
+		}
+		return nil
 	}
 	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked}, getUnmirroredName(site)
 	published := listSnapshots(tx, request.Id)
