@@ -3,7 +3,7 @@
 ## Problem
 
 The clients of `mixed` took 410 to 455 µs of CPU time per mutation, where a program that makes the same calls and nothing else takes 110. The target of 51,000 mutations/s needs about 550 µs
-over all roles. **It is missed.** One change is kept, which saves CPU time; it has not been shown to raise the rate on an idle machine.
+over all roles. **It is missed.** One change is kept. It saved CPU time in a closed loop and none at a fixed rate, and was not measured on an idle machine.
 
 All runs are from a guest with 32 AMD EPYC vCPUs **that other work loaded**, with 512 clients, and last 4 to 8 s on a new cluster. The guest has no hardware counters.
 
@@ -36,6 +36,15 @@ runtime reuses addresses that have the advice. A program that uses the SDK gets 
 
 The invalid run counted half of the usual disk bytes, so its window probably began before its load. The others gain 12 to 24% of the CPU time. Page faults fell from 5 to 9 per mutation to 0.3. A heap that has
 stopped growing has few faults either way, so **the gain in a steady state is probably smaller, and was not measured**. An idle server takes 11 MiB more.
+
+**At 10,000 offered mutations/s it gained nothing.** Three alternating pairs, 6 s after 8 s, at load averages of 71 to 34:
+
+| | Without | With huge pages |
+| --- | --- | --- |
+| CPU µs per mutation | 1,099 / 1,211 / 1,334 | 1,119 / 1,246 / 1,289 |
+| p99 ms | 71 / 16 / 15 | 28 / 15 / 31 |
+
+These runs neither show nor exclude an effect on p99. The first touch of a huge page, about 4 ms on this guest, delays an executor while the heap grows.
 
 ## Not kept
 
