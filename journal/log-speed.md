@@ -40,9 +40,9 @@ remove a step, but needs the file in its volume's shard, and was not built.
 ## Appends from four mounts
 
 The kernel allows one append per file and mount, and the four formed two alternating batches. A batch of up to 64 now waits for the clients of the last one, if those came back within a lease's duration before.
-In the simulation, an append's share of a commit falls from 1/2 to under 1/3. On a machine with a load average of 30 to 67, real mounts ran at 1.2x in one series and 0.97x in another. Half that wait gained nothing there.
+In the simulation, an append's share of a commit falls from 1/2 to under 1/3. On a machine with a load average of 30 to 67, real mounts ran at 1.17x, 0.97x and 1.27x in three series of four runs, whose ranges overlap. Half that wait gained nothing there.
 
 ## The mount against CephFS
 
 [The table](../docs/mount-performance.md) misses the targets for mailboxes (3x), documents (2x), appends (2x), `dd` (1x), `git clone` (1x), `git status` and `rm -r` (2x). Only `grep -r` meets its own. Nothing was changed for large writes or for
-mounts without leases. A lone write with `fsync` ran at 1.26x the third release's rate in one pair of runs, and at 0.87x by the medians of four pairs whose ranges were 182-314 and 172-276. So that question is open.
+mounts without leases. A lone write with `fsync` ran at 1.26x the third release's rate in one pair of runs, and at 0.87x and 0.88x by the medians of two series of four pairs, whose ranges overlap. So it is probably 12% slower, and the cause is not known.
