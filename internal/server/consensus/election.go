@@ -13,6 +13,8 @@ type elector struct {
 	earlyCampaignTick uint64
 	// voteWaitEndTick is when the election timeout of the current campaign starts.
 	voteWaitEndTick uint64
+	// contestEndTick and yieldEndTick end the two rules of split_vote.go.
+	contestEndTick, yieldEndTick uint64
 }
 
 // scheduleEarlyCampaign shortens the first election of a group that is known to have no leader.

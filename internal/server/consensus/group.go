@@ -225,7 +225,7 @@ func (g *Group) drainRaft() {
 
 func (g *Group) tick() {
 	g.tickCount++
-	if !g.elector.isAwaitingSync() && !g.elector.isAwaitingSlowVote() {
+	if !g.elector.isAwaitingSync() && !g.elector.isAwaitingSlowVote() && !g.elector.isYielding() {
 		g.tickRaft()
 	}
 	g.drainRaft()

@@ -267,6 +267,22 @@ func TestLeadersSpreadAndReturn(t *testing.T) {
 	})
 }
 
+// Servers that start together tick at the same instants, so one failover in 12 has two campaigns at once.
+func TestFailoverNeedsOneElectionTimeout(t *testing.T) {
+	for attempt := range 80 {
+		t.Run(fmt.Sprint(attempt), func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+				time.Sleep(5 * time.Second)
+				leader := c.waitForLeader(c.servers, 0)
+				term, _ := leader.getGroup(0).Leadership()
+				c.crash(leader)
+				newTerm, _ := c.waitForLeader(c.listOthers(leader), 0).getGroup(0).Leadership()
+				require.Equal(t, term+1, newTerm)
+			})
+		})
+	}
+}
+
 func TestRunAsLeader(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
 		events := make(chan string, 16)

@@ -51,6 +51,7 @@ func (g *Group) send(m *wire.RaftMessage) {
 	if m.To == g.rejoiner.getRaftID() {
 		g.step(decodeMessage(m))
 	} else if to := g.replicator.findFollower(m.To); to != nil && !g.rejoiner.isBelowVoteFloor(m) {
+		g.elector.recordPreVote(m)
 		g.replicator.sendOrDefer(to, m)
 	}
 }
@@ -80,7 +81,7 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 			return // the leader sends it again
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if g.writer.isQueueFull() || m.From != from.id || getType(m) == raftpb.MsgPreVote && g.elector.isWritingSlowVote() {
+		if g.writer.isQueueFull() || m.From != from.id || getType(m) == raftpb.MsgPreVote && (g.elector.isWritingSlowVote() || g.elector.contestPreVote(from, m)) {
 			return
 		}
 		sender.candidateIncarnation = incarnation

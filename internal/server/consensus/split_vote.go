@@ -1,0 +1,41 @@
+package consensus
+
+// Two voters whose timeouts end together grant each other's pre-votes, and then each votes for itself. Without a third
+// voter that costs another timeout. So a voter that grants a pre-vote delays its own campaign, and of two that have
+// just started with equal logs, the one of the better rank ignores the other's request.
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// contestTicks is far below electionTicks, so that a voter which cannot win rarely hinders one that can.
+const contestTicks = 2
+
+// recordPreVote observes each message to another voter.
+func (e *elector) recordPreVote(m *wire.RaftMessage) {
+	if getType(m) == raftpb.MsgPreVote {
+		e.contestEndTick = e.group.tickCount + contestTicks
+	} else if getType(m) == raftpb.MsgPreVoteResp && !m.Reject {
+		e.yieldEndTick = e.group.tickCount + contestTicks
+	}
+}
+
+// isYielding reports whether the election timeout is suspended for another voter's campaign.
+func (e *elector) isYielding() bool {
+	return !e.group.isLeader() && e.group.tickCount < e.yieldEndTick
+}
+
+// contestPreVote reports whether request is ignored. The own request is then repeated, because the other voter
+// ignored it if its last contact with a leader was still recent.
+func (e *elector) contestPreVote(from *peer, request *wire.RaftMessage) bool {
+	g := e.group
+	if g.softState.RaftState != raft.StatePreCandidate || g.tickCount >= e.contestEndTick || request.Term != g.term+1 ||
+		g.log.getLastPosition() != (position{request.LogTerm, request.Index}) || g.getRank(g.node.self) >= g.getRank(from) {
+		return false
+	}
+	_ = g.raft.Campaign()
+	return true
+}
