@@ -68,6 +68,7 @@ func TestClientIsRefusedAfterLossOfCombinedWrite(t *testing.T) {
 			for range 3 {
 				_, err := volume.Append(s.Context(), file, []byte("N")) // An append always enters the queue.
 				require.ErrorContains(s, err, "which this client wrote")
+				require.ErrorContains(s, volume.WriteAt(s.Context(), file, []byte("N"), 2), "which this client wrote")
 			}
 			require.NoError(s, volume.Truncate(s.Context(), file, 0))
 			require.NoError(s, volume.WriteAt(s.Context(), file, []byte("N"), 2))
