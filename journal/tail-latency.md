@@ -7,7 +7,8 @@ No entry said where that time went, or why a third of the CPUs stayed idle.
 
 ## Result
 
-**The target of 30,000/s is missed, and no steady run reached a p99 of 20 ms.** The collapse is gone: 14,000/s is held, where its p99 was 1,100 ms. Each row is another VM, and the hosts differed more than the builds.
+**The target of 30,000/s is missed.** The highest steady rate with a p99 below 20 ms is 8,000/s, in one run. 14,000/s was held in three of four runs, where its p99 had been 1,100 ms.
+The rows are from five VMs, whose hosts differed more than the builds, and did not alternate with the earlier code.
 
 | Steady | Offered | p50 ms | p99 ms | Device MB/s |
 | --- | --- | --- | --- | --- |
@@ -18,11 +19,15 @@ No entry said where that time went, or why a third of the CPUs stayed idle.
 | Nearly all changes, and huge pages | 14,000 | 9.5 | 62 | 716 |
 | All changes, with 16 uncommitted entries | 12,500 | 12 | 74 | 730 |
 | The same | 9,000 | 10 | 48 | 577 |
+| **Final**, with huge pages | 6,000 | 5.4 | 14.8 | 344 |
+| The same | 8,000 | 5.5 | 15.2 | 543 |
+| The same; the p99 was 21 to 32 for 7 s, until the syncs slowed | 14,000, of which 13,300 completed | 12 | 448 | 678 |
 
 No steady run wrote over 735 MB/s, although the disk takes 2,400 for one second. So the host probably limits the sustained rate, which I did not test directly, and bytes are the next thing to save:
 up to 13,000/s, the promise of 1.5 times the data still makes compaction copy more than is put. Smaller windows of copies, of 128 KiB, gave a p99 of 185 ms in one run at 12,500/s.
 
-**Recovery from overload is not shown.** Beside 6,000/s from 256 clients, 1,024 more ran a closed loop for 30 s. No operation failed, but that load ended only 4 s before the measurement did, with a backlog of 2 s left.
+**Recovery from overload within 10 s is not shown.** Beside 5,000/s from 256 clients, 512 more ran a closed loop for 30 s, and completed 11,300/s. That is twice the capacity, not three times. No operation failed.
+The first group's p99 was 33 to 177 ms in the next 13 s, and 15 to 29 after that, except for one second. The host was busy, and seconds before the overload had 11 to 230.
 
 ## Method
 
@@ -110,7 +115,7 @@ Short, at 15,000/s, two runs each:
 | `Gosched` before an executor sleeps | 8.54 / 7.54 | 35 / 40 | 336 / 334 |
 
 **The limit is now 4.** In the closed loop, 16 gave the rate of 2 (19,900 and 19,800/s) for 298 µs of metadata CPU time instead of 251. `BenchmarkCluster` with 16 / 128 / 2,048 commits in flight had medians of
-11,700 / 60,700 / 206,000 per second with a limit of 2, 12,500 / 71,400 / 291,000 with 4, and 7,900 / 55,300 / 212,000 with 16 (three alternating runs on a busy machine). I did not run `mixed` with 4.
+11,700 / 60,700 / 206,000 per second with a limit of 2, 12,500 / 71,400 / 291,000 with 4, and 7,900 / 55,300 / 212,000 with 16 (three alternating runs on a busy machine). Only the final rows above have 4.
 
 Not kept, with the p50 / p99 of two runs against 9.9 / 31 and 6.4 / 37: time slices of 100 µs for the executors alone (8.1 / 42 and 6.8 / 30), and sending entries to both followers at once (6.7 / 31 and 6.1 / 29).
 
