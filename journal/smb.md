@@ -56,3 +56,15 @@ On a distant laptop the test costs a whole round trip, so the ratio will be lowe
 - Linux disabled server inode numbers after opening one directory under two spellings. With `nocase` it keeps them.
 - smbtorture 4.17 itself crashes in `compound.related1`, `related2` and `invalid2`, in `smb2cli_session_set_id_and_flags`. The cause was not found.
 - A poll cannot tell a laptop's own change from another's, so an own change is followed by one `STATUS_NOTIFY_ENUM_DIR`. That is allowed, but fails `notify.dir`.
+
+## Differences from Samba that a comparison found
+
+| Difference | Verdict | Test |
+| --- | --- | --- |
+| `strings.ToUpper` and NFC merged distinct names, so one file overwrote another. | Fixed: only case mappings that round-trip apply, and ideographs bypass NFC. | `TestDistinctLettersNameDistinctFiles` |
+| A file with an open stream could be deleted or replaced. | Fixed: a stream's handle also holds claims on the file. | `TestOpenStreamPreventsRemovalOfFile`, `TestReplacementAfterSessionExpiryInvalidatesStream` |
+| Cancelling another laptop's deletion succeeded without effect. | Refused: the claim belongs to the other session. | `TestCancellationOfOtherLaptopsDeletionIsRefused` |
+| Of two hard links with pending deletions, one stayed. | Fixed: a node has one deletion per name. | `TestEachHardLinkHasItsOwnPendingDeletion` |
+| Racing renames on one laptop created two spellings. | Fixed: they pass through the name index. | `TestOneOfRacingRenamesToTwoSpellingsSucceeds` |
+| smb1: a handle does not follow another client's rename. | Open: a handle knows only the entry that it opened. | `TestDeleteOnCloseFollowsOtherLaptopsRename` |
+| smb2: another laptop's open file does not prevent the rename of its directory. | Open: each open would need a claim on every ancestor. | `TestOtherLaptopsOpenFilePreventsRenameOfDirectory` |

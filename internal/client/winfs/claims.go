@@ -11,6 +11,9 @@ type claims struct{ used, denied ShareMode }
 // newOpenBit is used by an open for the instant of its check, and denied while a deletion is pending.
 const newOpenBit = ShareAll + 1
 
+// openStreamBit is used on a file while one of its named streams is open, and denied by a rename that replaces the file.
+const openStreamBit = newOpenBit << 1
+
 // newClaims returns nothing for an open that has access only to attributes.
 func newClaims(access Access, shared ShareMode) (c claims) {
 	for kind, rights := range map[ShareMode]Access{ShareRead: readAccess, ShareWrite: writeAccess, ShareDelete: Delete} {
@@ -37,9 +40,9 @@ func (c claims) conflictsWith(other claims) bool {
 // adjacent, so their locks do not merge. The offsets are part of the format.
 func getClaimOffset(bit ShareMode) int64 { return 2 * int64(bit) }
 
-// listLocks returns a lock in mode for each claim, starting with newOpenBit.
+// listLocks returns a lock in mode for each claim, with newOpenBit before the share modes.
 func (c claims) listLocks(mode lock.Mode) (locks []lock.Lock) {
-	for bit := newOpenBit; bit > 0; bit >>= 1 {
+	for bit := openStreamBit; bit > 0; bit >>= 1 {
 		offset := getClaimOffset(bit)
 		if c.used&bit != 0 {
 			locks = append(locks, lock.Lock{Mode: mode, First: offset, Last: offset, Owner: lockOwner})

@@ -2,6 +2,7 @@ package winfs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
@@ -11,23 +12,38 @@ import (
 
 // SetDeletePending makes the last close of this client's handles remove the name, or cancels that. Until then, new
 // opens fail with DeletePending, for a file on every client. Other clients' handles stay usable afterwards.
+// A cancellation fails with DeletePending if another client's deletion remains.
 func (h *Handle) SetDeletePending(ctx context.Context, isPending bool) error {
 	return h.use(ctx, exclusiveGate, Delete, func(n *node) error {
-		previous := n.deletion
-		if n.deletion = nil; isPending {
-			if err := h.checkDeletable(ctx, n); err != nil {
-				n.deletion = previous
-				return err
-			}
-			n.deletion = h
+		var err error
+		if isPending {
+			err = h.checkDeletable(ctx, n)
 		}
-		err := n.publishClaims(ctx)
 		if err != nil {
-			n.deletion = previous
+			return err
+		}
+		previous := n.deletions
+		n.setDeletion(h, isPending)
+		if err = n.publishClaims(ctx); err != nil {
+			n.deletions = previous
+		} else if !isPending && !n.isDeletePending() {
+			err = n.attemptClaims(ctx, claims{})
 		}
 		n.interruptWatches()
 		return err
 	})
+}
+
+func (n *node) isDeletePending() bool { return len(n.deletions) > 0 }
+
+// setDeletion adds or removes the name of handle in a copy of n.deletions.
+func (n *node) setDeletion(handle *Handle, isPending bool) {
+	n.deletions = slices.DeleteFunc(slices.Clone(n.deletions), func(other *Handle) bool {
+		return other == handle || handle.streamName != "" || other.getLink().isSameEntry(handle.getLink())
+	})
+	if isPending {
+		n.deletions = append(n.deletions, handle)
+	}
 }
 
 // checkDeletable finds what would fail the removal, since clients ignore the status of a close.

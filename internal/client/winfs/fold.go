@@ -7,8 +7,11 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
@@ -33,8 +36,19 @@ func escapeName(name string) string {
 	}, name)
 }
 
-// foldText removes the differences of case and Unicode normalization.
-func foldText(text string) string { return strings.ToUpper(norm.NFC.String(text)) }
+// foldText removes the differences of case and Unicode normalization. It keeps the ideographs that NFC would replace with
+// another variant, and the letters whose upper case belongs to another letter, such as U+0131 (dotless i).
+func foldText(text string) string {
+	if !norm.NFC.IsNormalString(text) {
+		text, _, _ = transform.String(runes.If(runes.In(unicode.Ideographic), nil, norm.NFC), text) // NFC accepts any input.
+	}
+	return strings.Map(func(character rune) rune {
+		if upper := unicode.ToUpper(character); unicode.ToLower(upper) == character {
+			return upper
+		}
+		return character
+	}, text)
+}
 
 // foldName returns the same string for all names that Windows takes for one.
 func foldName(name string) string { return foldText(escapeName(name)) }
@@ -113,6 +127,21 @@ func (v *volume) addEntry(ctx context.Context, directory format.FileID, name str
 		if err == nil && index.generation != 0 {
 			index.generation++
 			index.addName(name)
+		}
+		return err
+	})
+}
+
+// addRenamedEntry is addEntry for a rename or link, and fails with errNameChanged. It does not advance the index's
+// generation, so the next findStoredName lists the directory.
+func (v *volume) addRenamedEntry(ctx context.Context, entry link, change func() error) error {
+	return v.useNameIndex(ctx, entry.getParent(), func(index *nameIndex) error {
+		if len(index.names[foldName(entry.getName())]) > 0 {
+			return errNameChanged
+		}
+		err := change()
+		if err == nil {
+			index.addName(entry.getName())
 		}
 		return err
 	})

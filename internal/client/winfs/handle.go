@@ -32,6 +32,8 @@ type Handle struct {
 	isDirectory   bool
 	// streamName is as stored.
 	streamName string
+	// baseHandle is set for a named stream, and holds its claims on the file.
+	baseHandle *Handle
 	// contents is nil for a directory, and without access to the data.
 	contents contents
 	// link is guarded by the volume's mutex.
@@ -101,6 +103,11 @@ func (h *Handle) getLink() link {
 // use runs call if the handle is valid and has one of rights, unless that is 0. If call finds that a lock was lost,
 // the handles of the node become invalid.
 func (h *Handle) use(ctx context.Context, mode gateMode, rights Access, call func(*node) error) error {
+	if h.baseHandle != nil {
+		if err := h.baseHandle.use(ctx, sharedGate, 0, func(base *node) error { return base.checkLocks(ctx) }); err != nil {
+			return err
+		}
+	}
 	n := h.node
 	err := n.passGate(ctx, mode, func() error {
 		switch {
@@ -237,14 +244,17 @@ func (h *Handle) Close(ctx context.Context) error {
 		}
 		timeErr := h.restoreWriteTime(ctx, n)
 		if h.options&DeleteOnClose != 0 {
-			n.deletion = h
+			n.setDeletion(h, true)
 		}
 		hadRanges := n.hasRangesOf(h)
 		n.removeHandle(h, ntstatus.FileClosed)
 		n.interruptWatches()
 		var deletionErr, rangeErr error
-		if len(n.handles) == 0 && n.deletion != nil {
-			deletionErr, n.deletion = n.deletion.removeName(ctx, n), nil
+		if len(n.handles) == 0 {
+			for _, deleter := range n.deletions {
+				deletionErr = cmp.Or(deletionErr, deleter.removeName(ctx, n))
+			}
+			n.deletions = nil
 		}
 		if hadRanges || len(n.handles) == 0 {
 			rangeErr = n.publishRanges(ctx, allBytes)
@@ -255,12 +265,15 @@ func (h *Handle) Close(ctx context.Context) error {
 		}
 		return err
 	})
-	return cmp.Or(err, h.releaseResources())
+	return cmp.Or(err, h.releaseResources(ctx))
 }
 
-func (h *Handle) releaseResources() (err error) {
+func (h *Handle) releaseResources(ctx context.Context) (err error) {
 	if h.contents != nil {
 		err = h.contents.close()
+	}
+	if h.baseHandle != nil {
+		err = cmp.Or(err, h.baseHandle.Close(ctx))
 	}
 	if h.hold != nil {
 		h.hold.Close()

@@ -108,7 +108,7 @@ func (h *Handle) describe(ctx context.Context, inode namespace.Info) (info Info,
 	if fixed := h.fixedWriteTime.Load(); fixed != nil && h.hasWrittenSinceFixedTime.Load() {
 		info.Write = *fixed
 	}
-	if info.IsDeletePending = h.node.deletion != nil || info.LinkCount == 0; info.IsDeletePending && h.streamName == "" {
+	if info.IsDeletePending = h.node.isDeletePending() || info.LinkCount == 0; info.IsDeletePending && h.streamName == "" {
 		info.LinkCount = max(info.LinkCount, 1) - 1
 	}
 	return info, err

@@ -48,8 +48,8 @@ type node struct {
 	// gate guards the fields below. Reads and writes hold it shared, so no lock changes while one is in progress.
 	gate    *semaphore.Weighted
 	handles []*Handle
-	// deletion is the handle, perhaps closed, whose name the last close removes.
-	deletion *Handle
+	// deletions are the handles, perhaps closed, whose names the last close removes. There is one per hard link.
+	deletions []*Handle
 	// publishedClaims include all that the cluster may have, and mayHaveRanges says the same of byte ranges.
 	publishedClaims claims
 	mayHaveRanges   bool
@@ -109,7 +109,7 @@ func (n *node) getClaims() (union claims) {
 	for _, handle := range n.handles {
 		union = union.union(handle.claims)
 	}
-	if n.deletion != nil {
+	if n.isDeletePending() {
 		union.denied |= newOpenBit
 	}
 	return union
@@ -129,7 +129,7 @@ func (n *node) acquireClaims(ctx context.Context, added claims) error {
 
 func (n *node) attemptClaims(ctx context.Context, added claims) error {
 	switch {
-	case n.deletion != nil:
+	case n.isDeletePending():
 		return ntstatus.DeletePending
 	case added.conflictsWith(n.getClaims()):
 		return ntstatus.SharingViolation
@@ -185,7 +185,7 @@ func (n *node) invalidate(ctx context.Context) error {
 	for _, handle := range slices.Clone(n.handles) {
 		n.removeHandle(handle, ntstatus.FileInvalid)
 	}
-	n.deletion = nil
+	n.deletions = nil
 	return cmp.Or(n.publishRanges(ctx, allBytes), n.publishClaims(ctx))
 }
 

@@ -175,6 +175,14 @@ func (o *opening) openExisting(ctx context.Context) error {
 
 // admitHandle acquires the claims of the handle, and adds it to its node unless prepare fails.
 func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) error {
+	if o.streamName != "" {
+		base := opening{volume: o.volume, target: o.target}
+		base.Handle = &Handle{share: o.Handle.share, claims: claims{used: openStreamBit, denied: o.Handle.claims.denied & ShareDelete}}
+		if err := base.admitHandle(ctx, func(*node) error { return nil }); err != nil {
+			return err
+		}
+		o.Handle.baseHandle = base.Handle
+	}
 	h, n := o.Handle, o.volume.acquireNode(o.target.info, o.streamName)
 	h.node, h.link, h.hold = n, o.target.link, n.inodes.Open(n.id)
 	if h.isDirectory = o.target.info.Mode.IsDir() && o.streamName == ""; h.isDirectory {
@@ -194,7 +202,7 @@ func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) er
 		return nil
 	})
 	if err != nil {
-		_ = h.releaseResources() // The open has failed already.
+		_ = h.releaseResources(ctx) // The open has failed already.
 	}
 	return err
 }
@@ -269,7 +277,7 @@ func (v *volume) checkNewEntry(ctx context.Context, entry link) error {
 		return ntstatus.ObjectNameInvalid
 	}
 	return v.useDirectoryNode(ctx, entry.getParent(), func(parent *node) error {
-		if parent.deletion != nil {
+		if parent.isDeletePending() {
 			return ntstatus.DeletePending
 		}
 		return nil

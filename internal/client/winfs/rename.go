@@ -116,7 +116,7 @@ func (h *Handle) attemptNameChange(ctx context.Context, names []string, change n
 		return err
 	}
 	return h.use(ctx, exclusiveGate, 0, func(n *node) error {
-		if n.deletion != nil {
+		if n.isDeletePending() {
 			return ntstatus.DeletePending
 		}
 		err := change(n, h.getLink(), target, requested)
@@ -131,8 +131,10 @@ func (h *Handle) attemptNameChange(ctx context.Context, names []string, change n
 // claimTarget calls change while no client can open the file that target has, if any. change must apply on conditions.
 func (h *Handle) claimTarget(ctx context.Context, target location, mayReplace bool, change func(inodes *vfs.Inodes, conditions namespace.Ancestry) error) error {
 	switch {
-	case !target.exists:
+	case !target.exists && target.isSameEntry(h.getLink()): // Only the spelling changes.
 		return change(h.node.inodes, nil)
+	case !target.exists:
+		return h.node.volume.addRenamedEntry(ctx, target.link, func() error { return change(h.node.inodes, nil) })
 	case !mayReplace:
 		return ntstatus.ObjectNameCollision
 	case getAttributes(target.info)&(Directory|ReadOnly) != 0, h.isDirectory:
@@ -148,7 +150,7 @@ func (h *Handle) claimTarget(ctx context.Context, target location, mayReplace bo
 	if len(replaced.handles) > 0 {
 		return ntstatus.AccessDenied
 	}
-	err := replaced.acquireClaims(ctx, claims{used: ShareDelete, denied: ShareAll})
+	err := replaced.acquireClaims(ctx, claims{used: ShareDelete, denied: ShareAll | openStreamBit})
 	if errors.Is(err, ntstatus.SharingViolation) || errors.Is(err, ntstatus.DeletePending) {
 		return ntstatus.AccessDenied
 	}

@@ -53,7 +53,7 @@ func (s *Share) openVolumeList(ctx context.Context, path parsedPath, request Ope
 		return nil
 	})
 	if err != nil {
-		return OpenResult{}, cmp.Or(err, h.releaseResources())
+		return OpenResult{}, cmp.Or(err, h.releaseResources(ctx))
 	}
 	return OpenResult{h, Opened, s.describeRoot(""), ReadOnlyAccess}, nil
 }

@@ -145,7 +145,7 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 	}
 	var w *watch
 	err := h.use(ctx, exclusiveGate, ReadData, func(n *node) (err error) {
-		if n.deletion != nil {
+		if n.isDeletePending() {
 			return ntstatus.DeletePending
 		}
 		w, err = h.startWatch(ctx, filter, isRecursive)
@@ -189,7 +189,7 @@ func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursiv
 // interruptWatches asks the watchers of a directory to close it, since its deletion waits for them. It requires the gate.
 func (n *node) interruptWatches() {
 	for _, handle := range n.handles {
-		if handle.watch != nil && n.deletion != nil {
+		if handle.watch != nil && n.isDeletePending() {
 			n.volume.setWatchStatus(handle.watch, ntstatus.DeletePending)
 		}
 	}

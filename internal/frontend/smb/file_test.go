@@ -19,9 +19,9 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
 
-// listNames returns the names in a directory of at most one response.
-func (l *laptop) listNames(path, pattern string) (names []string) {
-	directory := l.openFile(path, winfs.ReadData, winfs.ShareAll)
+// listNames returns the matching names in the root directory that fit in one response.
+func (l *laptop) listNames(pattern string) (names []string) {
+	directory := l.openFile("", winfs.ReadData, winfs.ShareAll)
 	defer directory.Close()
 	encoded := message.EncodeText(pattern)
 	response, err := l.Call(message.QueryDirectory, message.QueryDirectoryRequest{
@@ -53,11 +53,11 @@ func TestNamesIgnoreCaseAndNormalization(t *testing.T) {
 		require.Equal(t, "two", bob.readFile("CAFE\u0301"))
 		file := bob.openFile("brief", winfs.Delete, winfs.ShareAll)
 		require.NoError(t, file.Rename("BRIEF", false))
-		require.Equal(t, []string{"BRIEF"}, alice.listNames("", "br*"))
+		require.Equal(t, []string{"BRIEF"}, alice.listNames("br*"))
 
 		volume := openVolume(t, dialWithoutTimeout(cluster, "sdk"))
 		require.NoError(t, volume.WriteFile(t.Context(), "/a:b", []byte("three"), 0o644))
-		require.Equal(t, []string{"a\uf022b"}, alice.listNames("", "a?b"))
+		require.Equal(t, []string{"a\uf022b"}, alice.listNames("a?b"))
 		require.Equal(t, "three", alice.readFile("a\uf022b"))
 		require.Equal(t, ntstatus.ObjectPathSyntaxBad, alice.tryOpen(`a\..\BRIEF`, winfs.ReadData, 0))
 		require.Equal(t, ntstatus.ObjectPathNotFound, alice.tryOpen(`BRIEF\a`, winfs.ReadData, 0))
@@ -205,7 +205,7 @@ func TestShareOfAllVolumes(t *testing.T) {
 		session := dialWithoutTimeout(cluster, "carol")
 		carol := serveShare(t, winfs.NewShareOfAllVolumes(session.NewVolumeSet(nil)))
 		require.NoError(t, session.CreateVolume(t.Context(), "matter"))
-		require.Equal(t, []string{".", "..", "default", "matter"}, carol.listNames("", "*"))
+		require.Equal(t, []string{".", "..", "default", "matter"}, carol.listNames("*"))
 		file := carol.openFile(`DEFAULT\brief`, readWrite|winfs.Delete, 0)
 		require.Equal(t, ntstatus.SharingViolation, alice.tryOpen("brief", winfs.ReadData, winfs.ShareAll))
 		require.Equal(t, ntstatus.NotSameDevice, file.Rename(`matter\brief`, false))
