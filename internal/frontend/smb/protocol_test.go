@@ -42,7 +42,7 @@ func TestCompoundPassesOnHandleOrFailure(t *testing.T) {
 func TestRequestIsPendingThroughOutage(t *testing.T) {
 	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		cluster.Net.Isolate("alice")
-		time.AfterFunc(40*time.Second, cluster.Net.Heal)
+		time.AfterFunc(5*time.Minute, cluster.Net.Heal)
 		require.Equal(t, make([]ntstatus.Status, 3), callCompound(t, alice, winfs.Create, "text"))
 		require.Positive(t, alice.InterimCount)
 		require.Equal(t, "text", bob.readFile("file"))
