@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
 	"github.com/blindfs/blindfs/internal/frontend/smb/ntlm"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
@@ -40,6 +41,7 @@ func TestCompoundPassesOnHandleOrFailure(t *testing.T) {
 }
 
 func TestRequestIsPendingThroughOutage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		cluster.Net.Isolate("alice")
 		time.AfterFunc(5*time.Minute, cluster.Net.Heal)
