@@ -53,4 +53,4 @@ against 29 and 103 ms without the mirror. A third run without it had 7.1 s, whil
 I have not found the cause. A round is an unpaced burst of up to 256 windows with 32 puts each, and the standby shared the primary's cores and disk. The primary also retains each overwritten block, and sweeps those after
 each round. A run with `--bandwidth`, and one with scheduled snapshots and no mirror, would separate the two. I did not profile the 45 s of the confirmation either.
 
-A tester found that a failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
+A failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
