@@ -12,4 +12,7 @@ Simulated servers tick at the same instants, so that happens in one failover of 
 | Timeouts by rank instead of random ones | Not built. The library draws them itself, and a candidate that cannot win would always go first. |
 | **A grant delays the voter's own campaign, and the better rank wins a tie, both for 2 ticks** | 0 failures of 900. It only drops or delays messages, so safety is unaffected. |
 
+The first version restarted both periods at every pre-vote. A reader found that a new group's early campaign repeats in every tick, so a voter that hears no replies
+would have suspended the others for good. Periods are now at least 6 ticks apart.
+
 Its gain on real processes is not measured.

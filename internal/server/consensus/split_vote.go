@@ -11,15 +11,24 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// contestTicks is far below electionTicks, so that a voter which cannot win rarely hinders one that can.
-const contestTicks = 2
+const (
+	contestTicks = 2
+	// contestGapTicks separates two periods of one rule, because a voter that cannot win may campaign in every tick.
+	contestGapTicks = electionTicks / 2
+)
 
 // recordPreVote observes each message to another voter.
 func (e *elector) recordPreVote(m *wire.RaftMessage) {
 	if getType(m) == raftpb.MsgPreVote {
-		e.contestEndTick = e.group.tickCount + contestTicks
+		e.startPeriod(&e.contestEndTick)
 	} else if getType(m) == raftpb.MsgPreVoteResp && !m.Reject {
-		e.yieldEndTick = e.group.tickCount + contestTicks
+		e.startPeriod(&e.yieldEndTick)
+	}
+}
+
+func (e *elector) startPeriod(endTick *uint64) {
+	if now := e.group.tickCount; *endTick == 0 || now >= *endTick+contestGapTicks {
+		*endTick = now + contestTicks
 	}
 }
 
