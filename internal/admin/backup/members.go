@@ -21,7 +21,7 @@ var ErrEpochNotStarted = errors.New("the members are confirmed, but the start of
 // the approvals cannot be authenticated, but they are the ones by which the servers grant access. The volume then
 // accepts no change until a key epoch starts, which the call does if c administers the volume.
 func ConfirmMembers(ctx context.Context, c *client.Client, name string, review func([]*wire.Approval) error) error {
-	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
+	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name, IncludeDeleted: true})
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,9 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 			if err != nil {
 				return err
 			}
-			approvals = append(approvals, approval)
+			if !member.IsDisabled {
+				approvals = append(approvals, approval)
+			}
 		}
 		request.PageToken = page.NextPageToken
 	}
@@ -74,6 +76,9 @@ func checkGroupsConfirmed(ctx context.Context, c *client.Client, approvals []*wi
 // replaceRetiredKey starts a key epoch if the volume needs one and c administers it.
 func replaceRetiredKey(ctx context.Context, c *client.Client, name string) error {
 	volume, err := c.FetchVolume(ctx, name)
+	if errors.Is(err, errcode.NotFound) { // The key of a deleted volume stays retired.
+		return nil
+	}
 	if err != nil || !volume.IsKeyRetired || len(volume.Grant) == 0 {
 		return err
 	}

@@ -18,14 +18,14 @@ import (
 // confirmationConcurrency hides the time in which servers enforce each step.
 const confirmationConcurrency = 256
 
-// VisitVolumes calls visit concurrently for each group that c can list, and then for each such volume that is not deleted.
+// VisitVolumes calls visit concurrently for each group that c can list, and then for each such volume, deleted or not.
 // A volume's next key is wrapped to those of its groups.
 func VisitVolumes(ctx context.Context, c *client.Client, visit func(ctx context.Context, name string) error) error {
 	var groups, volumes []string
 	err := c.VisitStoredVolumes(ctx, func(volume *wire.Volume) error {
 		if chain.IsGroupName(volume.Name) {
 			groups = append(groups, volume.Name)
-		} else if volume.PurgeTime == 0 {
+		} else {
 			volumes = append(volumes, volume.Name)
 		}
 		return nil
@@ -53,6 +53,8 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 	volume, err := c.FetchVolume(ctx, name)
 	if errors.Is(err, errcode.PermissionDenied) {
 		return false, nil
+	} else if errors.Is(err, errcode.NotFound) { // A deleted volume needs its key epoch only after an undeletion.
+		return true, nil
 	} else if err != nil {
 		return false, err
 	}

@@ -68,7 +68,8 @@ func getEffectiveRole(reader kv.Reader, deviceKey []byte, volumeName string) wir
 
 // confirmMembers with retiresKey also requires a new key epoch, which only the confirmed devices get.
 func confirmMembers(tx kv.Writer, id uint64, retiresKey bool) error {
-	volume, err := loadVolume(tx, id)
+	// A promotion also suspends the members of deleted volumes. Every replica of a promoted cluster has feature level 3.
+	volume, err := loadStoredVolume(tx, id, GetSite(tx).GetEpoch() > 0)
 	if err != nil {
 		return err
 	}
