@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ var errDamagedListing = errcode.New(errcode.Corrupt, "a directory is damaged, so
 
 // FileAuditFilter selects records. Its zero value selects all.
 type FileAuditFilter struct {
-	// Path selects the files that are, were renamed from, or were removed at or below it.
+	// Path selects the files that are, were renamed from, or were removed at or below it, also before a directory was renamed.
 	Path   string
 	Member string
 	Since  time.Time
@@ -61,18 +62,19 @@ func (v *Volume) ReadFileAudit(ctx context.Context, filter FileAuditFilter) (res
 	if err != nil {
 		return nil, err
 	}
-	names, snapshotNames, err := v.findAuditedNames(ctx, records)
-	prefix := strings.TrimSuffix(path.Clean("/"+filter.Path), "/") + "/"
+	history, prefix := records, strings.TrimSuffix(path.Clean("/"+filter.Path), "/")+"/"
+	if prefix != "/" && (filter.Member != "" || !filter.Since.IsZero()) { // The filter can exclude the rename of a selected path.
+		if history, _, err = v.tree.ReadFileAudit(ctx, "", time.Time{}); err != nil {
+			return nil, err
+		}
+		history = append(history, records...)
+	}
+	names, snapshotNames, err := v.findAuditedNames(ctx, history)
 	if err != nil && (prefix != "/" || !errors.Is(err, errDamagedListing)) { // A writer that damages a name hides only paths.
 		return nil, err
 	}
 	isSelected := func(filePath string) bool { return prefix == "/" || strings.HasPrefix(filePath+"/", prefix) }
-	wasSelected := map[format.FileID]bool{}
-	for _, record := range records {
-		if record.Entry.Name != "" && isSelected(names.buildPath(directoryName{record.Entry.Parent, record.Entry.Name})) {
-			wasSelected[record.File] = true
-		}
-	}
+	wasSelected := names.findFilesBelow(prefix, history)
 	for _, record := range records {
 		described := newFileAuditRecord(record.Device, strings.ToLower(record.Action.String()), record.Time)
 		described.File, described.SnapshotID, described.SnapshotName = record.File, record.Snapshot, snapshotNames[record.Snapshot]
@@ -125,6 +127,43 @@ func (n *auditedNames) buildPath(entry directoryName) string {
 		return ""
 	}
 	return buildPathPrefix(n.first, n.prefixes, entry.parent) + entry.name
+}
+
+// findFilesBelow returns the files at or below prefix, resolving each component by present entries and by the former ones in history.
+func (n *auditedNames) findFilesBelow(prefix string, history []namespace.FileAuditRecord) map[format.FileID]bool {
+	files, children := map[directoryName][]format.FileID{}, map[format.FileID][]format.FileID{}
+	addEntry := func(entry directoryName, file format.FileID) {
+		if entry.name != "" {
+			files[entry], children[entry.parent] = append(files[entry], file), append(children[entry.parent], file)
+		}
+	}
+	for file, entry := range n.first {
+		addEntry(entry, file)
+		for _, other := range n.others[file] {
+			addEntry(other, file)
+		}
+	}
+	for _, record := range history {
+		addEntry(directoryName{record.Entry.Parent, record.Entry.Name}, record.File)
+	}
+	isFound := map[format.FileID]bool{format.RootID: true}
+	for name := range strings.FieldsFuncSeq(prefix, func(character rune) bool { return character == '/' }) {
+		parents := isFound
+		isFound = map[format.FileID]bool{}
+		for parent := range parents {
+			for _, file := range files[directoryName{parent, name}] {
+				isFound[file] = true
+			}
+		}
+	}
+	for queue := slices.Collect(maps.Keys(isFound)); len(queue) > 0; queue = queue[1:] {
+		for _, child := range children[queue[0]] {
+			if !isFound[child] {
+				queue, isFound[child] = append(queue, child), true
+			}
+		}
+	}
+	return isFound
 }
 
 // listPaths returns at least one path, which can be empty.

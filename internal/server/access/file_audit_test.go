@@ -73,6 +73,8 @@ func TestFileAuditOutlivesFilesAndMembers(t *testing.T) {
 		require.Equal(f, []string{"alice remove /closed/old", "alice remove /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/old/"}, actions[1:]...))
 		require.Equal(f, []string{"alice remove /closed/final", "alice rename /closed/draft /closed/final"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/final"}, actions[1:]...))
 		require.Equal(f, []string{"alice create /closed/final"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/closed/draft"}, "create"), "a rename hides no earlier record")
+		require.Equal(f, []string{"bob read /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/cases/old/brief"}, "read"), "the path precedes its directory's rename")
+		require.Equal(f, []string{"bob read /closed/final", "bob read /closed/old/brief"}, f.readFileAudit(vfs.FileAuditFilter{Path: "/cases", Member: "bob"}, "read"), "another member has renamed the directory")
 		require.Empty(f, f.readFileAudit(vfs.FileAuditFilter{Path: "/close"}, actions...))
 		_, err = alice.ReadFileAudit(ctx, vfs.FileAuditFilter{})
 		require.ErrorIs(f, err, errcode.PermissionDenied)
