@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,12 +46,19 @@ func checkStreamFlags(command *cobra.Command) error {
 	return nil
 }
 
+// removeDotComponents removes each "." that follows a slash. Unlike path.Clean, it keeps "..", which can follow a symbolic link.
+func removeDotComponents(filePath string) string {
+	components := strings.Split(filePath, "/")
+	kept := slices.DeleteFunc(components[1:], func(component string) bool { return component == "." })
+	return cmp.Or(strings.Join(components[:1+len(kept)], "/"), "/")
+}
+
 // runTransfer completes options from the flags of command, and calls run with them.
 func (c *connection) runTransfer(command *cobra.Command, options transfer.Options, volumeArgument string, run func(transfer.Options) error) error {
 	if isDryRun, _ := command.Flags().GetBool("dry-run"); isDryRun {
 		formatName := newNameFormatter(command.OutOrStdout())
 		options.DryRun = func(change transfer.Change) error {
-			line := formatName(change.Destination)
+			line := formatName(removeDotComponents(change.Destination))
 			if change.IsDeletion {
 				line = "delete " + line
 			}
