@@ -1,5 +1,8 @@
 package mount_test
 
+// A test that stops a mount while this process has a file open on it must not be parallel. The exec of every other test's
+// child would wait for that mount, and meanwhile keep open all descriptors that the child has inherited.
+
 import (
 	"bytes"
 	"cmp"

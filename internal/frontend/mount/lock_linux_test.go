@@ -216,7 +216,6 @@ func testSDKLocksExcludeMounts(f *fixture) {
 
 func TestLostLock(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}
@@ -247,7 +246,6 @@ func TestLostLock(t *testing.T) {
 // A shell runs `flock 9` on a descriptor of its own, so the process that takes the lock exits at once.
 func TestLostLockOfInheritedDescriptor(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: 6 * time.Second}})
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}

@@ -145,7 +145,6 @@ func TestLostLockFencesAnOrphanButNoUnrelatedProcess(t *testing.T) {
 // Any process can cause a writeback, so the request does not tell who has stored. Here it is one that is not fenced.
 func TestLostLockFencesEveryWriteback(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)
 	f.writeFile(f.onA("data"), "kept")
@@ -159,7 +158,6 @@ func TestLostLockFencesEveryWriteback(t *testing.T) {
 
 func TestStoresUnderALostLockDoNotFollowItsRelease(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	allowLoss(t, lostStores)
 	f := newLockLossFixture(t)
 	f.writeFile(f.onA("data"), "kept")

@@ -13,7 +13,6 @@ import (
 
 func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	cluster := startCluster(t)
 	paused := startMount(t, cluster)
 	f := &fixture{T: t, cluster: cluster, rootA: paused.path, rootB: startMount(t, cluster).path}

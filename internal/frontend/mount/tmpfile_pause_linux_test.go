@@ -16,7 +16,6 @@ import (
 
 func TestFirstTmpfileOutlastsItsSession(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	const sessionTimeout = 6 * time.Second
 	cluster := startClusterWithOptions(t, devcluster.Options{StorageCount: 3, Layout: deployment.Layout{SessionTimeout: sessionTimeout}})
 	paused := startMount(t, cluster)
