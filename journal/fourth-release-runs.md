@@ -1,5 +1,39 @@
 # The speed of the fourth release
 
+## One machine
+
+**The targets of three times the rate, and of 30,000/s at a p99 of 20 ms, are missed.** By the medians, `mixed` is 1.11 times as fast as in the third release, and the ranges overlap.
+Its CPU time per mutation is 0.74 times the release's, and `shared-log` is 1.59 times as fast. `small-files` (0.96) and a lone write are within the noise.
+
+The third release (`2009b4a`) and `e5df884c` alternated, the release first, with [this method](../docs/performance.md#method). Each ran its own `bench` with `GOGC=1600 GOMAXPROCS=12`, which today's sets
+for itself and the release's does not. The release's `bench` bypasses the SDK and its namespace request, which favours it. No measurement had an error or a wrong answer.
+
+| | Third release | `e5df884c` |
+| --- | --- | --- |
+| Wall time of the run, s | 114 / 107 / 111 | 142 / 112 / 128 |
+| Wait for the host, vCPU seconds | 21 / 4.8 / 1.6 | 31 / 4.4 / 18 |
+| `mixed`, mutations/s | 13,835 / 15,890 / 17,208 | 17,575 / 16,890 / 18,414 |
+| p50 ms | 28 / 24 / 22 | 21 / 23 / 19 |
+| p99 ms | 123 / 102 / 96 | 91 / 95 / 94 |
+| CPU µs per mutation: clients | 490 / 435 / 410 | 360 / 358 / 360 |
+| Metadata servers | 357 / 304 / 284 | 234 / 220 / 232 |
+| Storage servers | 608 / 510 / 474 | 345 / 344 / 327 |
+| All | 1,455 / 1,249 / 1,168 | 939 / 922 / 919 |
+| 4,000/s offered: p50 ms | 4.3 / 4.2 / 5.4 | 4.2 / 4.7 / 4.7 |
+| p99 ms | 11 / 8.8 / 23 | 11 / 19 / 53 |
+| 8,000/s offered: p50 ms | 5.3 / 5.4 / 6.5 | 5.5 / 11 / 5.3 |
+| p99 ms | 23 / 22 / 36 | 16 / 437 / 15 |
+| 12,000/s offered: p99 ms | Not run | 19 / not run / 21 |
+| 16,000/s offered: p99 ms | Not run | 28 / not run / not run |
+| Highest rate with a p99 under 20 ms | 4,000 / 4,000 / none | 12,000 / 4,000 / 8,000 |
+| `shared-log`, appends/s | 32,788 / 31,342 / 34,397 | 52,021 / 50,308 / 52,458 |
+| `small-files`, files/s | 2,569 / 2,346 / 2,654 | 2,467 / 2,672 / 2,444 |
+| `small-write`, one client: p50 ms | 2.5 / 2.0 / 1.9 | 2.2 / 2.0 / 2.2 |
+
+A series ended at the first rate from 8,000/s on whose p99 exceeded 20 ms. Its steps took 6 s on 512 MiB, so they are no steady state. The step with 437 ms completed only 7,583/s, in a run
+whose host was quiet. I did not look for the cause. The closed loop kept 16 to 17 of the 32 CPUs busy; [the tail latency](tail-latency.md) suspects the disk's sustained rate.
+The other workloads of `bench` were not run, and their last figures are in [the result of the fast path](fast-path-result.md#every-run).
+
 ## The question for many machines
 
 Do 80 storage and 5 metadata servers hold 40,000 mutations/s from 9,000 clients, 2,000 of which append to one log, through failed servers and a power loss?
