@@ -54,3 +54,11 @@ I have not found the cause. A round is an unpaced burst of up to 256 windows wit
 each round. A run with `--bandwidth`, and one with scheduled snapshots and no mirror, would separate the two. I did not profile the 45 s of the confirmation either.
 
 A failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
+
+## Open faults
+
+An independent run of 14 promotions and 8 switches found every volume at an allowed instant. It also found these two, both after an unmirrored change of keys:
+
+- **mirror1.** A promoted cluster admits no member before its confirmation, so a volume's administrator cannot repeat a lost wall in time. The cluster's administrator can, with `person disable`.
+- **mirror2.** A failback keeps an unmirrored held snapshot, but replaces the keyring that it needs. Its backup is whole. Deleting the snapshot would end a legal hold without anyone's decision, and refusing the
+  failback helps only if a fenced site can release holds. Neither is built.

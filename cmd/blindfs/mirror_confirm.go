@@ -27,8 +27,8 @@ func newMirrorConfirmCommand(app *application) *cobra.Command {
 		Short: "List the devices of all volumes after a promotion, and admit them",
 		Long: `A promotion can lose the last revocations, so a promoted standby admits no member. Confirm lists the devices, and
 names each volume of which this device has seen a later key. Repeat what the list lacks, then pass --yes.
-That also gives each volume that this device administers a new key. The others stay read-only until one of
-their administrators runs this command too.`,
+That also gives each volume that this device administers a new key. Until one of their administrators runs
+this command too, the others take no writes, and a device that saw a lost key cannot read them.`,
 		Example: "  blindfs mirror confirm\n  blindfs mirror confirm --yes",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
