@@ -51,11 +51,12 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 		return false, err
 	}
 	volume, err := c.FetchVolume(ctx, name)
-	if errors.Is(err, errcode.PermissionDenied) {
+	switch {
+	case errors.Is(err, errcode.PermissionDenied):
 		return false, nil
-	} else if errors.Is(err, errcode.NotFound) { // A deleted volume needs its key epoch only after an undeletion.
+	case errors.Is(err, errcode.NotFound): // A deleted volume needs its key epoch only after an undeletion.
 		return true, nil
-	} else if err != nil {
+	case err != nil:
 		return false, err
 	}
 	config := c.Config()
