@@ -42,3 +42,6 @@ The target is no error or wrong answer, the log under 2 s behind while a quorum 
 One 32-core machine cannot answer it: it completes about half that rate, its loopback loses no packet, and killing a process keeps the page cache.
 [The last run at this size](scale.md#the-third-30-minute-run) had a log that was 222 s behind, and [the remedy](log-recovery.md) has run only in the simulation and on one machine.
 That run's five metadata machines had no reserve, and 24 client machines were needed for their packet rate. So the cluster is the same, with one small machine for `status` and `fsck`.
+
+A second question, for the same machines: does the gain over the third release hold where each connection carries too few calls to batch them? The target is 1.6 times its closed-loop rate.
+On one machine, six storage servers get all calls.
