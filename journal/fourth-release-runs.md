@@ -45,3 +45,22 @@ That run's five metadata machines had no reserve, and 24 client machines were ne
 
 A second question, for the same machines: does the gain over the third release hold where each connection carries too few calls to batch them? The target is 1.6 times its closed-loop rate.
 On one machine, six storage servers get all calls.
+
+## Faults on 85 servers
+
+[Scale](../docs/scale.md#10-minutes-with-faults) has the table. **The target for correctness is met, and that for the log is missed.** Of 23,974,682 mutations of `mixed` and 1,200,000 appends to the log, none failed, and
+4.7 GB read back without a wrong answer. 44,560 had not started 1 s after the end. The cluster was healthy 30 s after the load, and `fsck` found every copy of 1,082,232 blocks in 56 s.
+
+`mixed` ran in 72 processes of `--clients 98 --rate 556 --data-size 32M`, after 70 s for connecting and warming up. The faults began at 40, 60, 85, 115, 165, 215, 270, 325, 370, 450 and 525 s. A row lasts until the next fault.
+**The run took 10 minutes instead of 15**, for lack of time. It had no hung drive, nearly full disk or threefold load, and no `chaos` histories.
+
+- **The machines were not chosen for low steal time**, as the last run's were. The metadata machines averaged 1, 6, 13, 16 and 15%, and reached 60% over 10 s. The storage machines' median was 5 to 24%. The three client machines
+  that fell furthest behind averaged 18 to 28%.
+- **Handovers for steal time concentrate the load.** Before any fault, two servers gave up their shards as starved, and a third led five. Its tunnel took 95% of a core with over a quarter of the machine idle. The rate fell to 30,000/s
+  for 20 s. Whether keeping the shards would have been better is unknown.
+- **The log did not collapse**, but it was over 2 s behind for 17 s after the first kill, and for 14 s during the five kills. After the packet loss, appends still took over 10 s more than 20 s later, so the target of 10 s is missed too.
+  The servers that hung, were cut off or were starved probably did not lead its shard. So the faults that cost it 222 s in the last run were not repeated exactly.
+- **The restart with a majority worked.** With two servers down, the one whose log I read resumed 1.9 s after its start.
+- **After the partition, that server refused 5,190 connections.** It had 13,464 with the clients' one certificate, which is that certificate's share under a limit of 20,000 descriptors. It presumably still held those from before
+  the partition. No call failed.
+- No server was profiled, so only the tunnel is known as a limit. Before the first fault, the busiest server process used 3 of its 8 cores.

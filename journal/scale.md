@@ -311,7 +311,17 @@ Seen and not changed:
 
 ## The third 30-minute run
 
-[Scale](../docs/scale.md#30-minutes-with-faults) has its figures. It followed the changes in [packets per mutation](packets.md), after which the log had stayed within 0.7 s beside a closed loop on 40 storage servers.
+On 5 metadata and 80 storage servers, 7,056 clients offered 40,000 mutations/s, and 2,000 more appended to one log. All 72 million mutations completed, and `fsck` was clean. One run:
+
+| Fault | Longest call of the median process | The log's |
+| --- | --- | --- |
+| None | 0.4 s; p99 98 ms | 0.5 s |
+| A storage server hangs or is killed | 1.1 s | 6.4 s, beside 13% steal time on its leader |
+| A metadata leader is killed | 1.2 s | 2.7 s |
+| One hangs for 10 s | 8.7 s | **113 s** |
+| Then clients cannot reach another for 20 s | 17 s | **222 s** |
+
+It followed the changes in [packets per mutation](packets.md), after which the log had stayed within 0.7 s beside a closed loop on 40 storage servers.
 Those short runs did not predict the long one. The machines' steal time changed by tens of percent within minutes, so choosing them beforehand helped little.
 
 ### The log's collapse
