@@ -64,3 +64,27 @@ On one machine, six storage servers get all calls.
 - **After the partition, that server refused 5,190 connections.** It had 13,464 with the clients' one certificate, which is that certificate's share under a limit of 20,000 descriptors. It presumably still held those from before
   the partition. No call failed.
 - No server was profiled, so only the tunnel is known as a limit. Before the first fault, the busiest server process used 3 of its 8 cores.
+
+## The rate on 85 servers
+
+**The target of 1.6 times is missed, and no gain is established.** The medians differ by 1.11 times, and the ranges overlap. The p99 was lower in every pair.
+
+Both builds had a cluster on the same machines, and the load alternated, the release first: 72 processes of `--clients 63 --data-size 32M` with `GOGC=1600`, for 15 s after 27 s of setup and warm-up.
+No result had an error or a wrong answer.
+
+| | Third release | `2c21500b` |
+| --- | --- | --- |
+| Mutations/s | 42,973 / 38,794 / 28,509 | 43,039 / 49,882 / 41,609 |
+| p50 ms | 54 / 61 / 45 | 55 / 56 / 57 |
+| p99 ms | 463 / 442 / 681 | 259 / 231 / 354 |
+| CPU µs per mutation: clients | 1,086 / 1,184 / 1,436 | 980 / 928 / 1,045 |
+| 79 of the storage servers | 1,234 / 1,325 / 1,698 | 1,106 / 1,010 / 1,270 |
+| Packets per mutation: clients | 12.8 / 13.1 / 16.6 | 14.2 / 14.6 / 15.1 |
+| Highest steal time of four metadata machines, % | 29 / 42 / 41 | 11 / 17 / 39 |
+| Spread of the processes' start times, s | 0.6 / 1.8 / 0.5 | 4.6 / 3.6 / 4.6 |
+
+- The new build's start times spread by more than the 2 s that `summarize.py` accepts, so its sums may overstate the rate. Its last run lacks 3 of the 72 processes, which had not finished when I fetched the results.
+- The release had more steal time on its metadata machines. One metadata and one storage machine have no samples.
+- No sampled tunnel used over 86% of a core, and some machines of each run lost over 60% of their time to the host. So those slow machines are the likely limit, which I did not test.
+
+Growth toward 200,000/s was not run.
