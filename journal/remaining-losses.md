@@ -16,7 +16,7 @@ Kind 1 is fixed or refused, and 3 is beyond a fix.
 | dav7, a damaged file | Open | It has no checksum. | `TestRcloneGetsNoDamagedFileWithoutChecksum` |
 | known12 | 3 | The first request of a vectored append [equals a whole call](split-writes.md#appends-that-are-not-traced), so it is committed before the mount can learn of another. A paused mount can exclude no other client. The count is that of a contiguous prefix. | `TestUntracedCallsWorkUntilForeignChange/VectoredAppendDuringAppend` |
 | known3, unreadable buffers | 1 | The parts of a traced call that is not joined are ordered like those of an untraced one. | `TestUntracedWriteDoesNotMixWithOverwrite/UnreadableBufferRace` |
-| known3, two ordered writes | Open | See below. | `TestOrderedWritesDoNotFallBetweenRequestsOfOneCall` |
+| known3, two ordered writes | 1 | [Fixed later](bugs/known3-ordered-writes-within-a-call.md). | `TestOrderedWritesDoNotFallBetweenRequestsOfOneCall` |
 | An operator erases snapshots | 1 | It deletes only those that it has created, and lowers no count of a schedule. | `TestOperatorErasesOnlyItsOwnSnapshots` |
 | A walled administrator of a group | 1 | Servers refuse its approval of a new device under another name. | `TestDeniedGroupAdministratorAddsNobody` |
 | tunnel1 | Open | It is within the threat model, in which one metadata server counts as all. | `TestProxyCannotCallAsAnotherMetadataServer` |

@@ -3,7 +3,9 @@ package mount
 // Overwrites share the inode's lock, so one could land between two requests of a call that is not traced, or whose buffers cannot be read, and the file
 // would keep a mix of both.
 // Instead, a write never overtakes a call whose applied bytes it overwrites. Nothing marks a call's last request, so the
-// wait ends after a timeout, and the call is refused if it then sends another (journal/untraced-calls.md).
+// wait ends after a timeout, and the call is refused if it then sends another.
+// A write within the applied bytes follows the call, and so do all writes that start after it. It starts a barrier, behind which
+// those wait in the kernel. If one gets past, the call is refused when it reaches that one's bytes (journal/untraced-calls.md).
 
 import (
 	"context"
@@ -25,6 +27,9 @@ const (
 	nextRequestTimeout = 100 * time.Millisecond
 )
 
+// maxLaterRanges bounds writeSpan.laterRanges while no barrier is granted.
+const maxLaterRanges = 256
+
 // allHandles is the ID of no handle.
 const allHandles = 0
 
@@ -37,7 +42,7 @@ type callPart struct{ mayBeLater, mayContinue bool }
 //
 // As on ext4, writes with O_DIRECT can mix. The users of a loop device expect no atomicity.
 func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.WriteIn, size int, part callPart, apply func() error) error {
-	request := writeSpan{writer: writerKey{in.Fh, in.Pid}, start: in.Offset, end: in.Offset + uint64(size), isLarge: f.mayBeFull(in.Size)}
+	request := writeSpan{writer: writerKey{in.Fh, in.Pid}, byteRange: byteRange{in.Offset, in.Offset + uint64(size)}, isLarge: f.mayBeFull(in.Size)}
 	// The kernel ends a request at a number of pages, and each of them can hold a buffer of one byte.
 	request.mayContinue = part.mayContinue && int(in.Size) >= f.requestSize/os.Getpagesize() && in.Flags&syscall.O_DIRECT == 0 && !caller.IsKernelThread(in.Pid)
 	span, err := file.writes.beginWrite(ctx, request, part.mayBeLater, func() {
@@ -50,16 +55,26 @@ func (f *fileSystem) applyInOrder(ctx context.Context, file *node, in *fuse.Writ
 	return err
 }
 
+type byteRange struct{ start, end uint64 }
+
+func (r byteRange) overlaps(other byteRange) bool {
+	return max(r.start, other.start) < min(r.end, other.end)
+}
+
 // writeSpan is the range of a write in progress, or of the consecutive requests of a call that may send another.
 type writeSpan struct {
-	writer     writerKey
-	start, end uint64
+	byteRange
+	writer writerKey
 	// appliedEnd is the start of the request in progress, or end.
 	appliedEnd uint64
 	// sequence orders the last requests of a file's spans.
 	sequence uint64
-	// isLarge is set if the last request was nearly full, and hasOverwrite once another write has changed applied bytes.
-	isLarge, hasOverwrite bool
+	// isLarge is set if the last request was nearly full.
+	isLarge bool
+	// hasOverwrite is set once another write may have changed applied bytes, and hasSuccessor once a write that may follow the span has ended.
+	hasOverwrite, hasSuccessor bool
+	// laterRanges are those of the requests past the span that began with hasSuccessor set. The span must not overwrite them.
+	laterRanges []byteRange
 	// mayContinue is set if another request of the call can follow the one that ends at end.
 	mayContinue bool
 	// isSplit is set if the span has, or may get, several requests.
@@ -68,12 +83,22 @@ type writeSpan struct {
 	replyTime time.Time
 	// arrivalTime is that of the last request, and barrierTime is zero until that has started a barrier.
 	arrivalTime, barrierTime time.Time
-	// isOverwritten is set once a write has stopped waiting for the span.
+	// isOverwritten is set once a write has stopped waiting for the span, or laterRanges is full.
 	isOverwritten bool
 }
 
-func (s *writeSpan) overlaps(other *writeSpan) bool {
-	return max(s.start, other.start) < min(s.end, other.end)
+// recordRequest follows the admission of another span's request, and reports whether that is the first to overwrite s.
+func (s *writeSpan) recordRequest(request byteRange) (isFirstOverwrite bool) {
+	if !s.mayContinue || s.isOverwritten {
+		return false
+	}
+	if s.hasSuccessor && request.end > s.end {
+		s.laterRanges = append(s.laterRanges, request)
+		s.isOverwritten = len(s.laterRanges) > maxLaterRanges
+	}
+	isFirstOverwrite = !s.hasOverwrite && s.overlaps(request)
+	s.hasOverwrite = s.hasOverwrite || isFirstOverwrite
+	return isFirstOverwrite
 }
 
 // mustWait reports whether request, the next of s, could be overwritten by the rest of a call that has to precede it.
@@ -82,12 +107,10 @@ func (s *writeSpan) mustWait(request, other *writeSpan) bool {
 	switch {
 	case other == s || other.isOverwritten || !s.isSplit && !other.isSplit:
 		return false
-	case request.overlaps(other):
+	case request.overlaps(other.byteRange):
 		return request.end > other.appliedEnd
-	case s.start < s.end:
-		return s.overlaps(other) && s.end == other.end && other.sequence < s.sequence
-	default: // The request may follow the overwrite, which follows other.
-		return other.isLarge && other.hasOverwrite && request.start >= other.end
+	default:
+		return s.overlaps(other.byteRange) && s.end == other.end && other.sequence < s.sequence
 	}
 }
 
@@ -109,30 +132,50 @@ type writeOrder struct {
 func (o *writeOrder) beginWrite(ctx context.Context, request writeSpan, mayBeLater bool, startBarrier func()) (*writeSpan, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	own := &writeSpan{writer: request.writer, start: request.start, end: request.start, appliedEnd: request.start, isSplit: request.mayContinue, arrivalTime: time.Now()}
+	own := &writeSpan{writer: request.writer, byteRange: byteRange{request.start, request.start}, appliedEnd: request.start, isSplit: request.mayContinue}
 	if previous := o.takeIdleSpan(request.writer.threadID); previous != nil && mayBeLater && previous.writer == request.writer && previous.end == request.start {
-		if previous.isOverwritten {
-			return nil, errOverwritten
-		}
-		own.start, own.isSplit, own.sequence = previous.start, true, previous.sequence
-		own.isLarge, own.hasOverwrite = previous.isLarge, previous.hasOverwrite
+		own = previous
 	}
+	own.arrivalTime, own.replyTime, own.barrierTime = time.Now(), time.Time{}, time.Time{}
 	o.spans = append(o.spans, own)
-	for {
-		index := slices.IndexFunc(o.spans, func(other *writeSpan) bool { return own.mustWait(&request, other) })
+	if err := o.waitForAdmission(ctx, own, &request, startBarrier); err != nil {
+		o.removeSpans(func(span *writeSpan) bool { return span == own })
+		return nil, err
+	}
+	var needsBarrier bool
+	for _, other := range o.spans {
+		needsBarrier = other != own && other.recordRequest(request.byteRange) || needsBarrier
+	}
+	if needsBarrier {
+		startBarrier()
+	}
+	o.requestCount++
+	own.end, own.mayContinue, own.isLarge, own.sequence = request.end, request.mayContinue, request.isLarge, o.requestCount
+	return own, nil
+}
+
+func (o *writeOrder) waitForAdmission(ctx context.Context, own, request *writeSpan, startBarrier func()) error {
+	for !own.isOverwritten && !slices.ContainsFunc(own.laterRanges, request.overlaps) {
+		index := slices.IndexFunc(o.spans, func(other *writeSpan) bool {
+			return own.mustWait(request, other) || o.isAheadOfOverwrite(other, own, request)
+		})
 		if index < 0 {
-			for _, other := range o.spans {
-				other.hasOverwrite = other.hasOverwrite || request.overlaps(other)
-			}
-			o.requestCount++
-			own.end, own.mayContinue, own.isLarge, own.sequence = request.end, request.mayContinue, request.isLarge, o.requestCount
-			return own, nil
+			return nil
 		}
 		if err := o.waitForSpan(ctx, own, o.spans[index], startBarrier); err != nil {
-			o.removeSpans(func(span *writeSpan) bool { return span == own })
-			return nil, err
+			return err
 		}
 	}
+	return errOverwritten
+}
+
+// isAheadOfOverwrite reports whether request, the next of own, would overwrite a large call that can still reach the rest of
+// span, another large call. The next request of span could then be a later call, for which the overwritten call would be refused.
+func (o *writeOrder) isAheadOfOverwrite(span, own, request *writeSpan) bool {
+	isLive := func(s *writeSpan) bool { return s != own && s.isLarge && s.mayContinue && !s.isOverwritten }
+	return isLive(span) && slices.ContainsFunc(o.spans, func(other *writeSpan) bool {
+		return other != span && isLive(other) && other.end <= span.end && request.overlaps(other.byteRange)
+	})
 }
 
 // waitForSpan releases o.mutex until any request has ended, or marks span as overwritten.
@@ -171,6 +214,9 @@ func (o *writeOrder) endWrite(span *writeSpan, isApplied bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	span.replyTime, span.appliedEnd = time.Now(), span.end
+	for _, other := range o.spans { // A write can also follow other through a concurrent one that it overlaps.
+		other.hasSuccessor = other.hasSuccessor || other != span && other.hasOverwrite && span.start < other.end
+	}
 	o.removeSpans(func(other *writeSpan) bool { return other == span && (!isApplied || !span.mayContinue) })
 }
 

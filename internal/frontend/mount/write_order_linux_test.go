@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,7 @@ func TestUntracedWriteDoesNotMixWithOverwrite(t *testing.T) {
 		f.rootA = caller.root
 		if caller.name == "Protected" {
 			f.runCase("SmallBuffers", func(f *fixture) { testOverwriteBetweenSmallBuffers(f, pager) })
+			f.runCase("OrderedWrites", func(f *fixture) { testOrderedWritesBetweenSmallBuffers(f, pager) })
 		}
 		if caller.name == "Ring" { // That mount traces other calls.
 			f.runCase("UnreadableBufferRace", func(f *fixture) { testRacingOverwritesAreSerial(f, writeBeforeUnreadablePage) })
@@ -99,15 +101,36 @@ func testOverwriteEndsBlockedCall(f *fixture, pager *mountProcess, write positio
 	f.requireWholeCall(write, blocked, []byte("a"), 0)
 }
 
-// The call's first request has 256 bytes, like that of a small write.
-func testOverwriteBetweenSmallBuffers(f *fixture, pager *mountProcess) {
-	const size = 300
+// startSmallBufferCall blocks a call after its first request, which has 256 bytes, like that of a small write. other is a second descriptor.
+func (f *fixture) startSmallBufferCall(pager *mountProcess, size int) (other *os.File, finish func() (int, error)) {
 	f.writeFile(f.onA("file"), repeatByte('.', size))
 	blocked, other := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
-	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) {
+	_, finish = f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) {
 		return unix.Pwritev(int(blocked.Fd()), append(slices.Repeat([][]byte{buffer[:1]}, size-1), buffer[len(buffer)-1:]), 0)
 	})
 	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, f.onB("file"))[0] == 'a' })
+	return other, finish
+}
+
+func testOrderedWritesBetweenSmallBuffers(f *fixture, pager *mountProcess) {
+	const size = 300
+	other, finish := f.startSmallBufferCall(pager, size)
+	f.writeAt(other, "b", 0)
+	result := make(chan error, 1)
+	go func() { result <- writeWithFlags(other, "c", size-1, 0) }()
+	select {
+	case err := <-result:
+		result <- err
+	case <-time.After(500 * time.Millisecond): // The write waits for the call.
+	}
+	byteCount, err := finish()
+	require.NoError(f, errors.Join(err, <-result))
+	f.requireContents("file", "b"+(repeatByte('a', byteCount) + repeatByte('.', size))[1:size-1]+"c")
+}
+
+func testOverwriteBetweenSmallBuffers(f *fixture, pager *mountProcess) {
+	const size = 300
+	other, finish := f.startSmallBufferCall(pager, size)
 	f.writeAt(other, repeatByte('b', size), 0)
 	_, err := finish()
 	require.NoError(f, err)

@@ -1,38 +1,48 @@
 package mount
 
 import (
-	"errors"
+	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
-// The first of two ordered writes follows the call, so the call's second request must not overwrite the second.
+// A write within the call's first request follows the call, so the call's second request must not overwrite a still later one.
 func TestOrderedWritesDoNotFallBetweenRequestsOfOneCall(t *testing.T) {
-	runRequests := func(t *testing.T, isLarge bool) (lastErr error) {
-		synctest.Test(t, func(t *testing.T) {
+	within, past, distant := byteRange{0, 1}, byteRange{256, 257}, byteRange{512, 513}
+	for name, test := range map[string]struct {
+		writes           []byteRange
+		isBarrierGranted bool
+		barrierCount     int
+		expected         error
+	}{
+		"WithinThenPast":  {writes: []byteRange{within, within, past}, barrierCount: 1, expected: errOverwritten},
+		"PastThenWithin":  {writes: []byteRange{past, within}, barrierCount: 1},
+		"OnlyPast":        {writes: []byteRange{distant, past}},
+		"OtherBytes":      {writes: []byteRange{within, distant}, barrierCount: 1},
+		"CallHasReturned": {writes: []byteRange{within, past}, isBarrierGranted: true, barrierCount: 1},
+		"TooManyRanges":   {writes: append([]byteRange{within}, slices.Repeat([]byteRange{distant}, maxLaterRanges+1)...), barrierCount: 1, expected: errOverwritten},
+	} {
+		t.Run(name, func(t *testing.T) {
 			var order writeOrder
+			var barrierCount int
 			applyRequest := func(request writeSpan) error {
-				span, err := order.beginWrite(t.Context(), request, request.mayContinue, func() {})
+				span, err := order.beginWrite(t.Context(), request, request.mayContinue, func() { barrierCount++ })
 				if err == nil {
 					order.endWrite(span, true)
 				}
 				return err
 			}
 			call, other := writerKey{1, 1}, writerKey{2, 2}
-			require.NoError(t, errors.Join(
-				applyRequest(writeSpan{writer: call, start: 0, end: 256, mayContinue: true, isLarge: isLarge}),
-				applyRequest(writeSpan{writer: other, start: 0, end: 1}),
-				applyRequest(writeSpan{writer: other, start: 256, end: 257}),
-			))
-			lastErr = applyRequest(writeSpan{writer: call, start: 256, end: 512, mayContinue: true})
+			require.NoError(t, applyRequest(writeSpan{writer: call, byteRange: byteRange{0, 256}, mayContinue: true}))
+			for _, write := range test.writes {
+				require.NoError(t, applyRequest(writeSpan{writer: other, byteRange: write}))
+			}
+			if test.isBarrierGranted {
+				order.removeIdleSpans(allHandles)
+			}
+			require.ErrorIs(t, applyRequest(writeSpan{writer: call, byteRange: byteRange{256, 512}, mayContinue: true}), test.expected)
+			require.Equal(t, test.barrierCount, barrierCount)
 		})
-		return lastErr
 	}
-	require.ErrorIs(t, runRequests(t, true), errOverwritten)
-	err := runRequests(t, false)
-	knownbug.ExpectFailure(t, "known3", func(t require.TestingT) { require.ErrorIs(t, err, errOverwritten) })
 }
