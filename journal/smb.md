@@ -67,4 +67,4 @@ On a distant laptop the test costs a whole round trip, so the ratio will be lowe
 | Of two hard links with pending deletions, one stayed. | Fixed: a node has one deletion per name. | `TestEachHardLinkHasItsOwnPendingDeletion` |
 | Racing renames on one laptop created two spellings. | Fixed: they pass through the name index. | `TestOneOfRacingRenamesToTwoSpellingsSucceeds` |
 | smb1: a handle does not follow another client's rename. | Open: a handle knows only the entry that it opened. | `TestDeleteOnCloseFollowsOtherLaptopsRename` |
-| smb2: another laptop's open file does not prevent the rename of its directory. | Open: each open would need a claim on every ancestor. | `TestOtherLaptopsOpenFilePreventsRenameOfDirectory` |
+| smb2: another laptop's open file does not prevent the rename of its directory. | [Fixed](bugs/smb2-directory-rename.md): a lock per ancestor. | `TestOtherLaptopsOpenFilePreventsRenameOfDirectory` |

@@ -13,5 +13,5 @@
 //   - A mutation that depends on a lock applies only while that lock is held: it runs under the lock's session,
 //     and a release waits until no abandoned mutation can apply.
 //   - The locks of an expired session pass to the next one only if no other client has locked the file
-//     meanwhile (recovery.go). Otherwise, calls that depend on them fail with LockLost.
+//     meanwhile, or they are reacquirable (recovery.go). Otherwise, calls that depend on them fail with LockLost.
 package lock

@@ -63,7 +63,10 @@ func (l *lockedFile) moveRecord(ctx context.Context, sessionID uint64) error {
 	}
 	// If the reply to a release was lost, l.held has locks that the shard had released, and that another client
 	// may have acquired since.
-	if l.findRemoteConflict(sessionID, l.held...) != nil {
+	if conflict := l.findRemoteConflict(sessionID, l.held...); conflict != nil {
+		if l.held.isReacquirable() {
+			return conflict.Wait(ctx)
+		}
 		return l.newLostError()
 	}
 	reply, err := l.storeRecord(ctx, sessionID, l.held, checkedUpdate)

@@ -44,6 +44,9 @@ type Lock struct {
 	Handle uint64
 	// ExcludesOtherClients makes a shared lock exclusive between clients.
 	ExcludesOtherClients bool
+	// IsReacquirable lets a later session acquire the lock again, even if other clients have locked the file meanwhile.
+	// It has an effect only if all of the client's locks on the file have it.
+	IsReacquirable bool
 	// isFreeze makes the lock exclude commits to the file instead of other locks.
 	isFreeze bool
 }
@@ -117,6 +120,10 @@ func (s lockSet) apply(change Lock) lockSet {
 		result = append(result, change)
 	}
 	return result
+}
+
+func (s lockSet) isReacquirable() bool {
+	return !slices.ContainsFunc(s, func(held Lock) bool { return !held.IsReacquirable })
 }
 
 // covers reports whether the owner of change holds all its bytes in its mode or a stronger one.

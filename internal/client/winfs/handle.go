@@ -36,8 +36,9 @@ type Handle struct {
 	baseHandle *Handle
 	// contents is nil for a directory, and without access to the data.
 	contents contents
-	// link is guarded by the volume's mutex.
-	link link
+	// link and ancestors are guarded by the volume's mutex.
+	link      link
+	ancestors []*ancestor
 	// endReason is guarded by the node's gate, and is not 0 once the handle is closed or invalid.
 	endReason ntstatus.Status
 	// fixedWriteTime is the time that the handle has set, which its writes must not change.
@@ -278,6 +279,12 @@ func (h *Handle) releaseResources(ctx context.Context) (err error) {
 	if h.hold != nil {
 		h.hold.Close()
 	}
+	v := h.node.volume
+	v.mutex.Lock()
+	ancestors := h.ancestors
+	h.ancestors = nil
+	v.mutex.Unlock()
+	err = cmp.Or(err, v.releaseAncestors(ctx, ancestors))
 	if h.node.release(); h.releaseVolume != nil {
 		h.releaseVolume()
 	}

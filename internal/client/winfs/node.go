@@ -84,7 +84,9 @@ func (v *volume) acquireNode(info namespace.Info, streamName string) *node {
 // requireLocksOf returns the view whose mutations depend on the cluster locks of nodes.
 func (v *volume) requireLocksOf(nodes ...*node) *vfs.Inodes {
 	return v.inodes.Require(vfs.Checks{LockScope: func(table format.FileID, _ lock.Lock) bool {
-		return slices.ContainsFunc(nodes, func(n *node) bool { return table == n.claimTable || table == n.rangeTable })
+		return slices.ContainsFunc(nodes, func(n *node) bool {
+			return table == n.claimTable || table == n.rangeTable || table == getDescendantTable(n.id)
+		})
 	}})
 }
 

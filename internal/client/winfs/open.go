@@ -75,20 +75,31 @@ func (v *volume) open(ctx context.Context, share *Share, path parsedPath, reques
 	for {
 		o := &opening{OpenRequest: request, volume: v, streamName: path.streamName}
 		o.Handle, o.Action, o.MaximalAccess = &Handle{share: share, streamName: path.streamName, options: request.Options}, Opened, maximalAccess
-		switch o.target, err = v.resolve(ctx, path.names); {
-		case err != nil:
-		case o.target.exists:
-			err = o.openExisting(ctx)
-		default:
-			err = o.createEntry(ctx)
-		}
-		if err == nil {
+		if err = o.openPath(ctx, path.names); err == nil {
 			return o.OpenResult, nil
 		}
 		if !errors.Is(err, errNameChanged) {
 			return OpenResult{}, err
 		}
 	}
+}
+
+func (o *opening) openPath(ctx context.Context, names []string) (err error) {
+	lockCount := o.volume.ancestorLockCount.Load()
+	if o.target, err = o.volume.resolve(ctx, names); err == nil && (o.target.exists || o.Disposition.allowsCreation()) {
+		o.target, o.Handle.ancestors, err = o.volume.lockAncestors(ctx, names, o.target, lockCount)
+	}
+	switch {
+	case err != nil:
+	case o.target.exists:
+		err = o.openExisting(ctx)
+	default:
+		err = o.createEntry(ctx)
+	}
+	if err != nil {
+		_ = o.volume.releaseAncestors(ctx, o.Handle.ancestors) // The open has failed already.
+	}
+	return err
 }
 
 // checkWritable fails if the volume is a snapshot, or the member a reader.

@@ -19,12 +19,8 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 	if h.access&Delete == 0 {
 		return ntstatus.AccessDenied
 	}
-	return h.changeName(ctx, path, func(n *node, source link, target location, requested link) error {
+	rename := func(n *node, source link, target location, requested link) error {
 		switch {
-		case h.isDirectory && n.volume.hasHandleBelow(n):
-			return ntstatus.AccessDenied
-		case h.isDirectory && slices.Contains(requested.directories, n.id):
-			return ntstatus.InvalidParameter
 		case source.isSameEntry(requested):
 			return nil
 		case source.isSameEntry(target.link): // Only the spelling changes.
@@ -39,10 +35,19 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 				return conditional.Rename(ctx, source.getParent(), source.getName(), destination.getParent(), destination.getName(), flags)
 			})
 			if err == nil {
-				n.volume.recordRename(n, source, destination, h.isDirectory)
+				n.volume.recordRename(ctx, n, source, destination, h.isDirectory)
 			}
 			return err
 		})
+	}
+	return h.changeName(ctx, path, func(n *node, source link, target location, requested link) error {
+		switch {
+		case !h.isDirectory:
+			return rename(n, source, target, requested)
+		case slices.Contains(requested.directories, n.id):
+			return ntstatus.InvalidParameter
+		}
+		return n.excludeDescendants(ctx, func() error { return rename(n, source, target, requested) })
 	})
 }
 
@@ -100,10 +105,16 @@ func (h *Handle) changeName(ctx context.Context, path string, change nameChange)
 // attemptNameChange fails with errNameChanged if another call has changed the target since its lookup.
 func (h *Handle) attemptNameChange(ctx context.Context, names []string, change nameChange) error {
 	v := h.node.volume
+	lockCount := v.ancestorLockCount.Load()
 	target, err := v.resolve(ctx, names)
 	if err != nil {
 		return err
 	}
+	target, ancestors, err := v.lockAncestors(ctx, names, target, lockCount)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = v.releaseAncestors(ctx, ancestors) }() // The client completes a release that has timed out.
 	requested := target.replaceName(names[len(names)-1])
 	// Windows opens the directory of the new name for adding an entry.
 	err = v.useDirectoryNode(ctx, target.getParent(), func(parent *node) error {
@@ -161,27 +172,18 @@ func (h *Handle) claimTarget(ctx context.Context, target location, mayReplace bo
 	return err
 }
 
-// hasHandleBelow reports whether this client has a file open in the tree of directory.
-func (v *volume) hasHandleBelow(directory *node) bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for handle := range v.handles {
-		if slices.Contains(handle.link.directories, directory.id) {
-			return true
-		}
-	}
-	return false
-}
-
-// recordRename moves the handles that were opened through source.
-func (v *volume) recordRename(n *node, source, destination link, isDirectory bool) {
+// recordRename moves the handles that were opened through source. The caller has locked the ancestors of destination.
+func (v *volume) recordRename(ctx context.Context, n *node, source, destination link, isDirectory bool) {
+	var previousAncestors []*ancestor
 	v.mutex.Lock()
 	for handle := range v.handles {
 		if handle.node.id == n.id && handle.link.isSameEntry(source) {
-			handle.link = destination
+			previousAncestors = append(previousAncestors, handle.ancestors...)
+			handle.link, handle.ancestors = destination, v.referenceAncestors(destination)
 		}
 	}
 	v.mutex.Unlock()
+	_ = v.releaseAncestors(ctx, previousAncestors) // The client completes a release that has timed out.
 	removal, addition := RenamedOldName, RenamedNewName
 	if source.getParent() != destination.getParent() {
 		removal, addition = Removed, Added

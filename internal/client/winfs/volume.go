@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -30,15 +31,20 @@ type volume struct {
 	nameIndexes     *lru.Cache[format.FileID, *nameIndex]
 	snapshots       *lru.Cache[snapshotKey, *volume]
 
-	// mutex guards these, and the link of each handle.
-	mutex   sync.Mutex
-	nodes   map[nodeKey]*node
-	handles map[*Handle]bool
-	watches map[*watch]bool
+	// ancestorLockCount counts the acquisitions of ancestors' locks.
+	ancestorLockCount atomic.Uint64
+
+	// mutex guards these, and the link and ancestors of each handle.
+	mutex     sync.Mutex
+	ancestors map[format.FileID]*ancestor
+	nodes     map[nodeKey]*node
+	handles   map[*Handle]bool
+	watches   map[*watch]bool
 }
 
 func newVolume(name string, inodes *vfs.Inodes) *volume {
 	v := &volume{name: name, directoryName: name, nodes: map[nodeKey]*node{}, handles: map[*Handle]bool{}, watches: map[*watch]bool{}}
+	v.ancestors = map[format.FileID]*ancestor{}
 	if inodes != nil {
 		v.inodes = inodes.Require(vfs.Checks{LockScope: func(format.FileID, lock.Lock) bool { return false }})
 	}

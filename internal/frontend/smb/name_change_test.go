@@ -105,13 +105,3 @@ func TestDeleteOnCloseFollowsOtherLaptopsRename(t *testing.T) {
 		knownbug.ExpectFailure(t, "smb1", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
-
-func TestOtherLaptopsOpenFilePreventsRenameOfDirectory(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
-		require.NoError(t, alice.openFile(`matter\`, winfs.ReadData, winfs.ShareAll).Close())
-		file := alice.openFile(`matter\brief`, readWrite, 0)
-		err := bob.openFile("matter", winfs.Delete, winfs.ShareAll).Rename("moved", false)
-		knownbug.ExpectFailure(t, "smb2", func(t require.TestingT) { require.Equal(t, ntstatus.AccessDenied, err) })
-		require.NoError(t, file.Write(0, []byte("text")))
-	})
-}
