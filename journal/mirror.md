@@ -60,5 +60,4 @@ A failback skipped the backup of a deleted volume whose key was lost. The fenced
 An independent run of 14 promotions and 8 switches found every volume at an allowed instant. It also found these two, both after an unmirrored change of keys:
 
 - **mirror1.** A promoted cluster admits no member before its confirmation, so a volume's administrator cannot repeat a lost wall in time. The cluster's administrator can, with `person disable`.
-- **mirror2.** A failback keeps an unmirrored held snapshot, but replaces the keyring that it needs. Its backup is whole. Deleting the snapshot would end a legal hold without anyone's decision, and refusing the
-  failback helps only if a fenced site can release holds. Neither is built.
+- **mirror2** is [fixed](bugs/mirror2-held-snapshot-after-fork.md).

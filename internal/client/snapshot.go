@@ -81,7 +81,11 @@ func (v *Volume) OpenSnapshot(ctx context.Context, name string) (*Volume, error)
 	if err != nil {
 		return nil, err
 	}
-	return v.client.newVolume(v.opened.WithSnapshot(info.Id)), nil
+	opened, err := v.opened.OpenSnapshot(ctx, info)
+	if err != nil {
+		return nil, err
+	}
+	return v.client.newVolume(opened), nil
 }
 
 // GetSnapshotID returns the ID of the snapshot that v reads, or 0 if v is live.

@@ -34,6 +34,8 @@ type exporter struct {
 	volume      uint64
 	volumeShard uint32
 	header      *wire.BackupHeader
+	// keyringSnapshot is the ID of the snapshot if that has its own keyring, and else 0.
+	keyringSnapshot uint64
 	// sessionID is 0 unless the snapshot is temporary.
 	sessionID uint64
 	stream    *streamWriter
@@ -75,6 +77,9 @@ func newExporter(ctx context.Context, c *client.Client, source Source) (*exporte
 	if err != nil {
 		return nil, err
 	}
+	if header.Base != nil && b.keyringSnapshot != 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "snapshot %q or %q has keys that a failback has replaced, so it can only be in a full backup", source.BaseName, source.SnapshotName)
+	}
 	if header.Base.GetId() >= header.Snapshot.Id {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot %q is not older than snapshot %q", source.BaseName, source.SnapshotName)
 	}
@@ -89,9 +94,12 @@ func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.Snapsho
 	return session.CallCluster(ctx, b.client.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: b.volume, Token: rand.Uint64(), Session: b.sessionID})
 }
 
-// getSnapshot returns the fields that identify a snapshot.
+// getSnapshot returns the fields that identify a snapshot, and sets keyringSnapshot.
 func (b *exporter) getSnapshot(ctx context.Context, name string) (*wire.SnapshotInfo, error) {
 	info, err := b.client.GetSnapshot(ctx, b.volume, name)
+	if info.GetHasOwnKeyring() {
+		b.keyringSnapshot = info.Id
+	}
 	return &wire.SnapshotInfo{Id: info.GetId(), Name: name, TimeNs: info.GetTimeNs(), Token: info.GetToken()}, err
 }
 

@@ -45,7 +45,7 @@ func (b *exporter) readKeyring(ctx context.Context) (volume *wire.Volume, pages 
 		epoch += uint32(len(volume.Keyring))
 	}
 	for token, isFirst := []byte(nil), true; isFirst || len(token) > 0; isFirst = false {
-		request := &wire.ListMembersRequest{Volume: b.volume, KeyEpoch: epoch, PageToken: token, IncludeRecipients: true, IncludeGrants: true}
+		request := &wire.ListMembersRequest{Volume: b.volume, KeyEpoch: epoch, PageToken: token, IncludeRecipients: true, IncludeGrants: true, Snapshot: b.keyringSnapshot}
 		reply, err := call(ctx, b.client, format.ClusterGroup, wire.ListMembers, request)
 		if err != nil {
 			return nil, nil, err
@@ -63,7 +63,7 @@ func (b *exporter) readKeyring(ctx context.Context) (volume *wire.Volume, pages 
 }
 
 func (b *exporter) getVolume(ctx context.Context, afterEpoch uint32) (*wire.Volume, error) {
-	volume, err := call(ctx, b.client, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: b.name, AfterEpoch: afterEpoch})
+	volume, err := call(ctx, b.client, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: b.name, AfterEpoch: afterEpoch, Snapshot: b.keyringSnapshot})
 	if err == nil && volume.Id != b.volume {
 		err = errcode.New(errcode.NotFound, "volume %q was deleted during the backup", b.name)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -235,34 +234,3 @@ func checkCrashes(t *testing.T, p *pair, seed uint64) {
 }
 
 var seedCount = flag.Int("seeds", 4, "the number of seeds of the crash test")
-
-func TestFailbackWithForkedKeyringKeepsHeldSnapshotReadable(t *testing.T) {
-	runPair(t, 5, func(t *testing.T, p *pair) {
-		ctx, administrator := t.Context(), p.dial(p.east)
-		m := p.startMirror(p.east, p.west, mirror.Options{})
-		p.waitUntilMirrored(p.west)
-		p.killMirror(m)
-		require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
-		volume := p.openDefault(p.east)
-		require.NoError(t, volume.WriteFile(ctx, "/file", []byte("unmirrored"), 0o644))
-		require.NoError(t, volume.CreateSnapshot(ctx, "late"))
-		p.placeHold(administrator, simcluster.VolumeName, "late")
-		p.east.CrashAll()
-		p.promote(p.west)
-		startAll(p.east)
-		time.Sleep(time.Minute)
-		_, err := mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()})
-		require.NoError(t, err)
-		restored := p.openDefault(p.east)
-		require.Equal(t, []string{"unmirrored-1-late"}, listSnapshotNames(t, restored))
-		var data []byte
-		snapshot, err := restored.OpenSnapshot(ctx, "unmirrored-1-late")
-		if err == nil {
-			data, err = snapshot.ReadFile(ctx, "/file")
-		}
-		knownbug.ExpectFailure(t, "mirror2", func(t require.TestingT) {
-			require.NoError(t, err)
-			require.Equal(t, "unmirrored", string(data))
-		})
-	})
-}

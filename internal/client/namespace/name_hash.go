@@ -63,6 +63,13 @@ func (t *Tree) getNameEpochs(ctx context.Context, key epochDirectory) ([]uint32,
 	if epochs, ok := t.nameEpochs.Get(key); ok {
 		return epochs, nil
 	}
+	if t.volume.HasOwnKeyring { // The shard would compare keyEpoch with the epoch of another keyring.
+		var epochs []uint32
+		for epoch := range key.keyEpoch - 1 {
+			epochs = append(epochs, epoch+1)
+		}
+		return epochs, nil
+	}
 	request := &wire.ListNameEpochsRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Directory: key.directory[:], KeyEpoch: key.keyEpoch}
 	response, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ListNameEpochs, request)
 	if err != nil {

@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"io/fs"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -175,6 +176,9 @@ func (t *Tree) fetchEntries(ctx context.Context, steps []entryName, omitState bo
 
 func (t *Tree) resolveKeys(ctx context.Context, keys *seal.Keys, steps []*wire.EntryKey, omitState bool) (*wire.ResolveNamesResponse, error) {
 	request := &wire.ResolveNamesRequest{Volume: uint64(t.volume.ID), Snapshot: t.volume.SnapshotID, Steps: steps, OmitState: omitState, KeyEpoch: keys.Epoch()}
+	if t.volume.HasOwnKeyring {
+		request.KeyEpoch = math.MaxUint32 // No entry has the hash of a later epoch.
+	}
 	request.IncludeDirectory = t.leases.IsEnabled()
 	return metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ResolveNames, request)
 }

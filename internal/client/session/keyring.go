@@ -53,11 +53,11 @@ func (c *Client) DeleteVolume(ctx context.Context, name string) error {
 // FetchVolume returns a volume as the servers store it, with its whole keyring and this client's grant.
 // Nothing in it is verified.
 func (c *Client) FetchVolume(ctx context.Context, name string) (*wire.Volume, error) {
-	return c.fetchVolume(ctx, name, false)
+	return c.fetchVolume(ctx, &wire.GetVolumeRequest{Name: name})
 }
 
-func (c *Client) fetchVolume(ctx context.Context, name string, includeDeleted bool) (*wire.Volume, error) {
-	request := &wire.GetVolumeRequest{Name: name, IncludeDeleted: includeDeleted, SupportsRenewals: c.HasCachedMetaFeatureLevel(format.FeatureLevel3)}
+func (c *Client) fetchVolume(ctx context.Context, request *wire.GetVolumeRequest) (*wire.Volume, error) {
+	request.SupportsRenewals = c.HasCachedMetaFeatureLevel(format.FeatureLevel3)
 	if c.config.Identity != nil {
 		key := c.config.Identity.VerifyingKey()
 		request.DeviceKey = key[:]
@@ -91,7 +91,7 @@ func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDele
 	// The head is read after the reply. If another client has advanced it meanwhile, an honest reply
 	// looks rolled back, and a later one does not.
 	for previousEpoch := uint32(0); ; {
-		volume, err := c.fetchVolume(ctx, name, includeDeleted)
+		volume, err := c.fetchVolume(ctx, &wire.GetVolumeRequest{Name: name, IncludeDeleted: includeDeleted})
 		if err != nil {
 			return nil, err
 		}

@@ -18,8 +18,10 @@ type Volume struct {
 	ID     format.VolumeID
 	// Shard holds the directory tree.
 	Shard uint32
-	// SnapshotID is 0 unless the Volume is from WithSnapshot.
+	// SnapshotID is 0 unless the Volume is from OpenSnapshot.
 	SnapshotID uint64
+	// HasOwnKeyring is set for a snapshot whose keys are not the live volume's. They never change.
+	HasOwnKeyring bool
 
 	name  string
 	keys  atomic.Pointer[seal.Keys]
@@ -52,13 +54,6 @@ func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Vo
 	v.replacementLock = make(chan struct{}, 1)
 	v.keys.Store(keys)
 	return v
-}
-
-// WithSnapshot returns a read-only Volume for the snapshot of v that has snapshotID.
-func (v *Volume) WithSnapshot(snapshotID uint64) *Volume {
-	snapshot := v.Client.newVolume(v.name, v.ID, v.Keys())
-	snapshot.SnapshotID = snapshotID
-	return snapshot
 }
 
 // CheckLive fails with PermissionDenied if v is a snapshot. It must precede every mutation.
@@ -103,6 +98,9 @@ func (v *Volume) LoadKeys(ctx context.Context, epoch uint32) error {
 // reloadKeyring fetches the keyring, which must have the keys of epoch.
 func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 	current := v.keys.Load()
+	if v.HasOwnKeyring {
+		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of snapshot %d ends at epoch %d", epoch, v.SnapshotID, current.Epoch())
+	}
 	opened, err := v.Client.OpenKeyring(ctx, v.name)
 	switch {
 	case err != nil:

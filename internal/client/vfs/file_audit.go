@@ -205,8 +205,10 @@ func (v *Volume) findAuditedNames(ctx context.Context, records []namespace.FileA
 			continue
 		}
 		snapshot, openErr := v.OpenSnapshot(ctx, info.Name)
-		if err = ignoreMissing(openErr); openErr == nil {
+		if openErr == nil {
 			err = snapshot.addListedNames(ctx, names, isAudited)
+		} else if !errors.Is(openErr, session.ErrNoSnapshotKey) {
+			err = ignoreMissing(openErr)
 		}
 	}
 	return names, snapshotNames, err

@@ -91,7 +91,7 @@ func (v *Volume) findRegularFile(ctx context.Context, filePath string) (*namespa
 	return nil, ignoreMissing(err)
 }
 
-// addSnapshotVersions leaves out a snapshot that is deleted meanwhile.
+// addSnapshotVersions leaves out a snapshot that is deleted meanwhile, or whose keys the device lacks.
 func (v *Volume) addSnapshotVersions(ctx context.Context, filePath string, set *versionSet) error {
 	snapshots, err := v.tree.ListSnapshots(ctx)
 	if err != nil {
@@ -105,6 +105,8 @@ func (v *Volume) addSnapshotVersions(ctx context.Context, filePath string, set *
 		snapshot, err := v.OpenSnapshot(ctx, snapshots[index].Name)
 		if err == nil {
 			files[index], err = snapshot.findRegularFile(ctx, filePath)
+		} else if errors.Is(err, session.ErrNoSnapshotKey) {
+			return nil
 		}
 		return ignoreMissing(err)
 	})

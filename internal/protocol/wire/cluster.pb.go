@@ -1108,8 +1108,10 @@ type GetVolumeRequest struct {
 	RetainedGrantEpoch uint32 `protobuf:"varint,91,opt,name=retained_grant_epoch,json=retainedGrantEpoch,proto3" json:"retained_grant_epoch,omitempty"`
 	// The client can verify the records of feature level 3.
 	SupportsRenewals bool `protobuf:"varint,92,opt,name=supports_renewals,json=supportsRenewals,proto3" json:"supports_renewals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless it is 0, the ID of a snapshot with has_own_keyring. name is then its volume, or a group of that volume.
+	Snapshot      uint64 `protobuf:"varint,93,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVolumeRequest) Reset() {
@@ -1182,6 +1184,13 @@ func (x *GetVolumeRequest) GetSupportsRenewals() bool {
 		return x.SupportsRenewals
 	}
 	return false
+}
+
+func (x *GetVolumeRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 // ClusterCommand is a Raft command of the cluster group. Exactly one field is set.
@@ -1773,7 +1782,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vgrant_group\x18` \x01(\tR\n" +
 	"grantGroup\x12!\n" +
 	"\fis_suspended\x18a \x01(\bR\visSuspended\x12!\n" +
-	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\"\xee\x01\n" +
+	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\"\x8a\x02\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1782,7 +1791,8 @@ const file_cluster_proto_rawDesc = "" +
 	"afterEpoch\x12'\n" +
 	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x120\n" +
 	"\x14retained_grant_epoch\x18[ \x01(\rR\x12retainedGrantEpoch\x12+\n" +
-	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\"\x82\b\n" +
+	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\x12\x1a\n" +
+	"\bsnapshot\x18] \x01(\x04R\bsnapshot\"\x82\b\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +

@@ -469,7 +469,9 @@ type ListMembersRequest struct {
 	// Admits a writer, if the key awaits a renewal that no other device has begun. It needs feature level 3.
 	IsRenewal bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	// The volume is a group, whose members any enrolled device may list. It needs feature level 3.
-	IsGroup       bool `protobuf:"varint,7,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
+	IsGroup bool `protobuf:"varint,7,opt,name=is_group,json=isGroup,proto3" json:"is_group,omitempty"`
+	// As in GetVolumeRequest.
+	Snapshot      uint64 `protobuf:"varint,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *ListMembersRequest) GetIsGroup() bool {
 		return x.IsGroup
 	}
 	return false
+}
+
+func (x *ListMembersRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 type ListMembersResponse struct {
@@ -1937,7 +1946,7 @@ const file_members_proto_rawDesc = "" +
 	"\x11AddMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12)\n" +
 	"\amembers\x18\x02 \x03(\v2\x0f.blindfs.MemberR\amembers\x12\"\n" +
-	"\ris_own_person\x18\x03 \x01(\bR\visOwnPerson\"\xf8\x01\n" +
+	"\ris_own_person\x18\x03 \x01(\bR\visOwnPerson\"\x94\x02\n" +
 	"\x12ListMembersRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x12\x1d\n" +
@@ -1947,7 +1956,8 @@ const file_members_proto_rawDesc = "" +
 	"\x0einclude_grants\x18\x05 \x01(\bR\rincludeGrants\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x06 \x01(\bR\tisRenewal\x12\x19\n" +
-	"\bis_group\x18\a \x01(\bR\aisGroup\"h\n" +
+	"\bis_group\x18\a \x01(\bR\aisGroup\x12\x1a\n" +
+	"\bsnapshot\x18\b \x01(\x04R\bsnapshot\"h\n" +
 	"\x13ListMembersResponse\x12)\n" +
 	"\amembers\x18\x01 \x03(\v2\x0f.blindfs.MemberR\amembers\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x88\x02\n" +

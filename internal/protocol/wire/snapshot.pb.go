@@ -104,7 +104,9 @@ type SnapshotInfo struct {
 	// From feature level 3 on: the certificate name of the cluster's administrator or operator who created it by hand.
 	CreatedBy string `protobuf:"bytes,80,opt,name=created_by,json=createdBy,proto3" json:"created_by,omitempty"`
 	// From feature level 3 on: it keeps changes that a promotion has lost, and no mirror copies it.
-	IsLocal       bool `protobuf:"varint,72,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	IsLocal bool `protobuf:"varint,72,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	// With is_local: the volume's keyring lacks its keys, so GetVolume and ListMembers must name the snapshot.
+	HasOwnKeyring bool `protobuf:"varint,73,opt,name=has_own_keyring,json=hasOwnKeyring,proto3" json:"has_own_keyring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *SnapshotInfo) GetCreatedBy() string {
 func (x *SnapshotInfo) GetIsLocal() bool {
 	if x != nil {
 		return x.IsLocal
+	}
+	return false
+}
+
+func (x *SnapshotInfo) GetHasOwnKeyring() bool {
+	if x != nil {
+		return x.HasOwnKeyring
 	}
 	return false
 }
@@ -1543,7 +1552,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xb7\x02\n" +
+	"\x0esnapshot.proto\x12\ablindfs\x1a\x0fnamespace.proto\"\xdf\x02\n" +
 	"\fSnapshotInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -1556,7 +1565,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"shardCount\x12\x1d\n" +
 	"\n" +
 	"created_by\x18P \x01(\tR\tcreatedBy\x12\x19\n" +
-	"\bis_local\x18H \x01(\bR\aisLocal\"\x9d\x02\n" +
+	"\bis_local\x18H \x01(\bR\aisLocal\x12&\n" +
+	"\x0fhas_own_keyring\x18I \x01(\bR\rhasOwnKeyring\"\x9d\x02\n" +
 	"\tLegalHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +

@@ -59,6 +59,18 @@ func (m *SnapshotInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.HasOwnKeyring {
+		i--
+		if m.HasOwnKeyring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsLocal {
 		i--
 		if m.IsLocal {
@@ -1398,6 +1410,9 @@ func (m *SnapshotInfo) SizeVT() (n int) {
 	if m.IsLocal {
 		n += 3
 	}
+	if m.HasOwnKeyring {
+		n += 3
+	}
 	l = len(m.CreatedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2153,6 +2168,26 @@ func (m *SnapshotInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLocal = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOwnKeyring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOwnKeyring = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedBy", wireType)

@@ -32,6 +32,8 @@ type checkedVolume struct {
 	opened *client.Volume
 	// wasDeleted is set by checkDeleted.
 	wasDeleted *atomic.Bool
+	// keyedSnapshots is the result of openSnapshotKeyrings.
+	keyedSnapshots []*client.Volume
 }
 
 type checkedVolumes map[uint64]checkedVolume
@@ -75,16 +77,17 @@ func (c *Cluster) Check(ctx context.Context, state *State, checkpointPath string
 	}
 	err = c.VisitVolumes(ctx, func(volume *wire.Volume) error {
 		wasDeleted := new(atomic.Bool)
-		volumes[volume.Id] = checkedVolume{volume.Name, nil, wasDeleted}
+		volumes[volume.Id] = checkedVolume{name: volume.Name, wasDeleted: wasDeleted}
 		if c.Config().Identity == nil {
 			return nil
 		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {
 		case err == nil:
-			volumes[volume.Id] = checkedVolume{volume.Name, opened, wasDeleted}
+			keyedSnapshots, keyringErr := openSnapshotKeyrings(ctx, opened)
+			volumes[volume.Id] = checkedVolume{volume.Name, opened, wasDeleted, keyedSnapshots}
 			roots = append(roots, DirectoryPage{Volume: volume.Id, Directory: format.RootID, Path: volume.Name + ":/"})
 			names, err := opened.ListIncompleteSnapshots(ctx)
-			if err != nil && volumes.checkDeleted(ctx, c, volume.Id) {
+			if err = errors.Join(keyringErr, err); err != nil && volumes.checkDeleted(ctx, c, volume.Id) {
 				return nil
 			}
 			for _, name := range names {
@@ -115,7 +118,7 @@ func (c *Cluster) Check(ctx context.Context, state *State, checkpointPath string
 	authenticate := func(ctx context.Context, blocks *wire.FragmentRange, sealed []byte) error {
 		volume, isListed := volumes[blocks.Volume] // A volume that is not listed is newer than the check.
 		if volume.opened != nil {
-			if err := volume.opened.AuthenticateBlocks(ctx, blocks, sealed); err == nil || errors.Is(err, errcode.Corrupt) {
+			if err := volume.authenticateBlocks(ctx, blocks, sealed); err == nil || errors.Is(err, errcode.Corrupt) {
 				return err
 			}
 		}

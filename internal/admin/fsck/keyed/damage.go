@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/fsck"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -201,7 +202,9 @@ func (s *State) addDamagedSnapshots(ctx context.Context, volume checkedVolume, f
 			linkCount, isFileDamaged, err = countDamagedLinks(ctx, view, files[index], s.Blocks.Report.LostFiles[files[index]])
 			isDamaged = isDamaged || isFileDamaged
 		}
-		if err != nil && !isRemoved(err) {
+		if errors.Is(err, session.ErrNoSnapshotKey) {
+			s.addMetadataProblem(fmt.Sprintf("%s:@%s may have lost blocks: %v", volume.name, snapshot.Name, err))
+		} else if err != nil && !isRemoved(err) {
 			return err
 		}
 		if name := fmt.Sprintf("%s:@%s", volume.name, snapshot.Name); isDamaged && err == nil {

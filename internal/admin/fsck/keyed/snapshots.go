@@ -5,11 +5,13 @@ package keyed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -55,7 +57,7 @@ func (s *State) checkVolumeSnapshots(ctx context.Context, volume checkedVolume) 
 			s.addMetadataProblem(err.Error())
 			s.DamagedSnapshots = append(s.DamagedSnapshots, name)
 			s.ReadableSnapshots = slices.DeleteFunc(s.ReadableSnapshots, func(readable string) bool { return readable == name })
-		} else if err != nil && !isRemoved(err) {
+		} else if err != nil && !isRemoved(err) && !errors.Is(err, session.ErrNoSnapshotKey) {
 			return err
 		}
 	}

@@ -92,6 +92,9 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 		case isLater || slices.Contains(request.HeldSnapshots, info.Id):
 			tx.Delete(encodeSnapshotKey(request.Id, info.Name))
 			info.Name, info.IsLocal, info.IntervalSeconds = name+"-"+info.Name, true, 0
+			if info.HasOwnKeyring = isLater && request.IsForked; info.HasOwnKeyring {
+				storeSnapshotKeyring(tx, info.Id, volume)
+			}
 			storeSnapshot(tx, request.Id, info)
 		}
 	}

@@ -277,7 +277,11 @@ func (s *service) handleListMembers(ctx context.Context, peer rpc.Peer, request 
 		return nil, err
 	}
 	response := &wire.ListMembersResponse{}
-	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+	return response, s.group.Read(ctx, func(live kv.Reader) error {
+		reader, err := openKeyringTables(live, peer, request.Snapshot)
+		if err != nil {
+			return err
+		}
 		if request.IsGroup && len(findVolume(reader, request.Volume).GetGroupKey()) == 0 {
 			return errcode.New(errcode.PermissionDenied, "volume %016x is not a group", request.Volume)
 		}
@@ -299,7 +303,7 @@ func (s *service) handleListMembers(ctx context.Context, peer rpc.Peer, request 
 				response.NextPageToken = deviceKey
 				return false
 			}
-			member := &wire.Member{Approval: signed, IsDisabled: isDisabledIn(reader, deviceKey, volume.Name)}
+			member := &wire.Member{Approval: signed, IsDisabled: isDisabledIn(live, deviceKey, volume.Name)}
 			if request.IncludeRecipients {
 				approval, _ := chain.DecodeApproval(signed)
 				member.Recipient = string(reader.Get(encodeRecipientKey(approval.GetRecipientHash())))

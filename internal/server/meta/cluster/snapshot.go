@@ -83,6 +83,9 @@ func discardSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 	tx.Delete(encodeSnapshotKey(volume, info.Name))
 	snapshotCount.add(tx, -1)
+	if info.HasOwnKeyring {
+		deleteSnapshotKeyring(tx, info.Id)
+	}
 	if !isRetained(tx, volume, info.Id) {
 		discardSnapshot(tx, volume, info)
 	}

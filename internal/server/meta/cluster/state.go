@@ -72,6 +72,8 @@ const (
 	prefixMirroredVolume = 101 // volume ID -> wire.MirroredVolume
 	prefixMirrorProgress = 102 // -> wire.MirrorProgress
 	prefixCatalogLog     = 103 // position -> wire.CatalogRecord
+
+	prefixSnapshotKeyring = 104 // snapshot ID -> volume ID; snapshot ID, a key of the keyring tables -> its value before a failback
 )
 
 // counter names a stored integer that starts at 0.

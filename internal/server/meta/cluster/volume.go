@@ -229,7 +229,11 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
 		return nil, err
 	}
-	err = s.group.Read(ctx, func(reader kv.Reader) error {
+	err = s.group.Read(ctx, func(reader kv.Reader) (err error) {
+		if request.Snapshot != 0 {
+			volume, err = getSnapshotKeyring(reader, peer, request)
+			return err
+		}
 		role, isGroup := wire.Role_ADMIN, chain.IsGroupName(request.Name)
 		if peer.IsMember {
 			role = getRole(reader, decodePrincipal(peer.Name), request.Name)
@@ -258,17 +262,21 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		volume.IsKeyRenewable = isKeyRenewable(reader, volume)
 		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
 		volume.IsReadOnly = role == wire.Role_READER
-		for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
-			record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
-			if len(request.DeviceKey) > 0 && !request.SupportsRenewals && needsFeatureLevel3(record) {
-				// A client repeats a GetVolume that fails with UnsupportedVersion.
-				return errcode.New(errcode.InvalidArgument, "the keyring of volume %q has records of feature level %d; upgrade this client", volume.Name, format.FeatureLevel3)
-			}
-			volume.Keyring, size = append(volume.Keyring, record), size+len(record)
-		}
-		return nil
+		return addKeyringPage(reader, volume, request)
 	})
 	return volume, err
+}
+
+func addKeyringPage(reader kv.Reader, volume *wire.Volume, request *wire.GetVolumeRequest) error {
+	for epoch, size := request.AfterEpoch, 0; epoch < volume.KeyEpoch && size < maxPageSize; epoch++ {
+		record := reader.Get(encodeRecordKey(volume.Id, epoch+1))
+		if len(request.DeviceKey) > 0 && !request.SupportsRenewals && needsFeatureLevel3(record) {
+			// A client repeats a GetVolume that fails with UnsupportedVersion.
+			return errcode.New(errcode.InvalidArgument, "the keyring of volume %q has records of feature level %d; upgrade this client", volume.Name, format.FeatureLevel3)
+		}
+		volume.Keyring, size = append(volume.Keyring, record), size+len(record)
+	}
+	return nil
 }
 
 func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {

@@ -1,0 +1,102 @@
+package mirror_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func TestFailbackWithForkedKeyringKeepsHeldSnapshotReadable(t *testing.T) {
+	runPair(t, 5, func(t *testing.T, p *pair) {
+		const name, held = simcluster.VolumeName, "unmirrored-1-late"
+		ctx, administrator := t.Context(), p.dial(p.east)
+		_, alice := p.east.AddPersonDevice(administrator, "alice", p.newHost())
+		_, bob := p.east.AddMember(administrator, name, "bob", wire.Role_WRITER)
+		require.NoError(t, administrator.CreateGroup(ctx, "staff"))
+		require.NoError(t, administrator.AddToGroup(ctx, "staff", []string{"alice"}, false))
+		require.NoError(t, administrator.GrantGroup(ctx, name, "staff", wire.Role_READER))
+		volume := p.openDefault(p.east)
+		require.NoError(t, volume.WriteFile(ctx, "/mirrored", []byte("mirrored"), 0o644))
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.killMirror(m)
+		require.NoError(t, administrator.RotateKey(ctx, "group:staff"))
+		for index := range 3 {
+			require.NoError(t, administrator.RotateKey(ctx, name))
+			require.NoError(t, volume.WriteFile(ctx, fmt.Sprint("/file", index), []byte("unmirrored"), 0o644))
+		}
+		require.NoError(t, volume.CreateSnapshot(ctx, "late"))
+		expected := readTree(t, volume)
+		p.placeHold(administrator, name, "late")
+		p.east.CrashAll()
+		p.promote(p.west)
+		startAll(p.east)
+		time.Sleep(time.Minute)
+		_, err := mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()})
+		require.NoError(t, err)
+
+		administrator = p.dial(p.east)
+		groupMember, err := p.redial(p.east, alice)
+		require.NoError(t, err)
+		checkSnapshot := func() {
+			for _, restored := range []*vfs.Volume{p.openDefault(p.east), p.openVolume(groupMember, name)} {
+				require.Equal(t, []string{held}, listSnapshotNames(t, restored))
+				snapshot, err := restored.OpenSnapshot(ctx, held)
+				require.NoError(t, err)
+				require.Equal(t, expected, readTree(t, snapshot))
+				_, err = snapshot.Lstat(ctx, "/missing")
+				require.ErrorIs(t, err, fs.ErrNotExist)
+			}
+			_, err := keyed.Run(ctx, &keyed.Cluster{Client: administrator, Network: administrator.Config().Network}, "")
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute) // The snapshots that the failback has dropped are collected.
+		checkSnapshot()         // The live keyring has fewer epochs than the snapshot's.
+		revoked, err := p.redial(p.east, bob)
+		require.NoError(t, err)
+		for range 3 {
+			require.NoError(t, administrator.RotateKey(ctx, name))
+		}
+		require.NoError(t, administrator.Revoke(ctx, name, "bob", ""))
+		checkSnapshot() // It has more.
+
+		stored, err := administrator.FetchVolume(ctx, name)
+		require.NoError(t, err)
+		info, err := administrator.GetSnapshot(ctx, stored.Id, held)
+		require.NoError(t, err)
+		request := &wire.GetVolumeRequest{Name: name, Snapshot: info.Id}
+		_, err = session.CallCluster(ctx, revoked.Client, wire.GetVolume, request)
+		require.Error(t, err)
+		require.NoError(t, administrator.CreateVolume(ctx, "other"))
+		outsider, _ := p.east.AddMember(administrator, "other", "dave", wire.Role_ADMIN)
+		_, err = session.CallCluster(ctx, outsider.Client, wire.GetVolume, request)
+		require.ErrorIs(t, err, errcode.NotFound)
+		laterMember, _ := p.east.AddMember(administrator, name, "carol", wire.Role_READER)
+		_, err = p.openVolume(laterMember, name).OpenSnapshot(ctx, held)
+		require.ErrorIs(t, err, session.ErrNoSnapshotKey)
+
+		var written bytes.Buffer
+		_, err = backup.Write(ctx, administrator, backup.Source{VolumeName: name, SnapshotName: held}, &written)
+		require.NoError(t, err)
+		forked, err := session.CallCluster(ctx, administrator.Client, wire.GetVolume, request)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(written.Bytes(), forked.KeyCommitment), "the backup has the snapshot's keyring")
+		require.NoError(t, p.openDefault(p.east).CreateSnapshot(ctx, "next"))
+		_, err = backup.Write(ctx, administrator, backup.Source{VolumeName: name, SnapshotName: "next", BaseName: held}, io.Discard)
+		require.ErrorContains(t, err, "only be in a full backup")
+	})
+}
