@@ -6,6 +6,7 @@ package dav
 import (
 	"crypto/md5"
 	"crypto/sha1"
+	"encoding/hex"
 	"fmt"
 	"hash"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
 
@@ -21,6 +23,9 @@ const (
 	maxCachedChecksums = 1 << 18
 	// omitChecksumsHeader, with any value, spares a client that compares no checksums the reads.
 	omitChecksumsHeader = "X-Omit-Checksums"
+	// unreadableDigest stands for each digest of a damaged file, in a property with the status 500. A client that
+	// ignores the status would take an empty value for a match.
+	unreadableDigest = "unreadable"
 )
 
 // errInodeReclaimed is no 404, because rclone would take that for a missing directory, and another file can have the name.
@@ -68,13 +73,17 @@ func (e *exchange) addChecksums(properties []property, name string, info fs.File
 	case isMissing(err):
 		return properties, fmt.Errorf("%q: %w", name, errInodeReclaimed)
 	case errcode.IsDamage(err):
-		return properties, e.checkChecksumOptional(query, name)
+		return append(properties, formatChecksums(unreadableDigest, unreadableDigest, http.StatusInternalServerError)), nil
 	}
 	if name == e.path {
 		e.ownChecksums = &sums
 	}
-	const template = `<checksums xmlns="%s"><checksum>SHA1:%x MD5:%x</checksum></checksums>`
-	return append(properties, property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sums.sha1Digest, sums.md5Digest)}), err
+	return append(properties, formatChecksums(hex.EncodeToString(sums.sha1Digest[:]), hex.EncodeToString(sums.md5Digest[:]), http.StatusOK)), err
+}
+
+func formatChecksums(sha1Digest, md5Digest string, status int) property {
+	const template = `<checksums xmlns="%s"><checksum>SHA1:%s MD5:%s</checksum></checksums>`
+	return property{checksumsName, fmt.Sprintf(template, checksumsName.Space, sha1Digest, md5Digest), status}
 }
 
 func (e *exchange) omitsChecksums() bool { return e.request.Header.Get(omitChecksumsHeader) != "" }
@@ -82,15 +91,6 @@ func (e *exchange) omitsChecksums() bool { return e.request.Header.Get(omitCheck
 // requiresChecksums reports whether the client may take a file without a checksum for equal to any other of its size.
 func (e *exchange) requiresChecksums(query propertyQuery) bool {
 	return e.isFromRclone() && slices.Contains(query.names, checksumsName) && !e.omitsChecksums()
-}
-
-// checkChecksumOptional refuses the whole request, because rclone would take an entry with an error for absent.
-func (e *exchange) checkChecksumOptional(query propertyQuery, name string) error {
-	if !e.requiresChecksums(query) {
-		return nil
-	}
-	return newStatusError(http.StatusForbidden, "%q is damaged, so it has no checksum and rclone --checksum would compare only its size; "+
-		"pass --header '%s: 1' --multi-thread-streams 0 --checksum=false", name, omitChecksumsHeader)
 }
 
 // loadChecksums returns the cached checksums of listed, or else reads its inode, which name may no longer lead to.
@@ -113,14 +113,23 @@ func (e *exchange) loadChecksums(name string, listed fs.FileInfo) (sums checksum
 		return sums, err
 	}
 	defer snapshot.Close()
+	return e.computeChecksums(snapshot, formatTag(getAttributes(info).ID, snapshot.Generation()))
+}
+
+// computeChecksums reads snapshot, and records under its ETag either the checksums or that it is damaged.
+func (e *exchange) computeChecksums(snapshot *vfs.Snapshot, tag string) (checksums, error) {
 	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
 	defer releaseSlot()
 	hasher := newChecksumHasher()
 	contents := io.NewSectionReader(&download{snapshot: snapshot, mayGrow: tryAcquireSlot}, 0, snapshot.Size())
 	if _, err := io.Copy(hasher, contents); err != nil {
-		return sums, err
+		if errcode.IsDamage(err) {
+			e.damagedTags.Add(tag, struct{}{})
+		}
+		return checksums{}, err
 	}
-	sums = hasher.getChecksums()
-	e.cachedChecksums.Add(formatTag(getAttributes(info).ID, snapshot.Generation()), sums)
+	sums := hasher.getChecksums()
+	e.damagedTags.Remove(tag)
+	e.cachedChecksums.Add(tag, sums)
 	return sums, nil
 }

@@ -39,12 +39,20 @@ func (e *exchange) serveGet() error {
 	}
 	defer snapshot.Close()
 
+	// A client may overwrite its own copy once the body starts, so known damage must fail the request before that.
+	tag := formatTag(getAttributes(info).ID, snapshot.Generation())
+	if e.damagedTags.Contains(tag) && e.request.Method == http.MethodGet && e.request.Header.Get("Range") == "" {
+		if _, err := e.computeChecksums(snapshot, tag); err != nil {
+			return err
+		}
+	}
+
 	// A time in seconds does not identify a generation.
 	e.request.Header.Del("If-Modified-Since")
 	if condition := e.request.Header.Get("If-Range"); condition != "" && !strings.HasPrefix(condition, `"`) {
 		e.request.Header.Del("Range")
 	}
-	e.response.Header().Set("ETag", formatTag(getAttributes(info).ID, snapshot.Generation()))
+	e.response.Header().Set("ETag", tag)
 	e.response.Header().Set("Content-Type", getContentType(e.path))
 	tryAcquireSlot, releaseSlot := newOptionalSlot(e.readAheadSlots)
 	defer releaseSlot()

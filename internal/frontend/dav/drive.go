@@ -124,8 +124,8 @@ func (d drive) describeRoot(e *exchange) error {
 	var body strings.Builder
 	for _, entry := range entries {
 		body.WriteString(formatProperties("/"+entry.Name, true, query, []property{
-			{xml.Name{Space: davNamespace, Local: "resourcetype"}, "<D:resourcetype><D:collection/></D:resourcetype>"},
-			{xml.Name{Space: davNamespace, Local: "displayname"}, "<D:displayname>" + escapeText(entry.Name) + "</D:displayname>"},
+			{xml.Name{Space: davNamespace, Local: "resourcetype"}, "<D:resourcetype><D:collection/></D:resourcetype>", http.StatusOK},
+			{xml.Name{Space: davNamespace, Local: "displayname"}, "<D:displayname>" + escapeText(entry.Name) + "</D:displayname>", http.StatusOK},
 		}))
 	}
 	return e.appendMultistatus(body.String() + multistatusEnd)

@@ -62,7 +62,9 @@ type volumeRecords struct {
 	cachedCapacity atomic.Pointer[capacityReport]
 	// cachedChecksums is by ETag.
 	cachedChecksums *lru.Cache[string, checksums]
-	failedUploads   failedUploads
+	// damagedTags has the ETags of the files whose last checksum computation found damage.
+	damagedTags   *lru.Cache[string, struct{}]
+	failedUploads failedUploads
 	// failedLookups has, by getLookupKey, the error of rclone's last lookup of a file that it has not listed since.
 	failedLookups *lru.Cache[string, error]
 	// emptyListings has, by path, when rclone last saw no entry in a directory.
@@ -139,7 +141,7 @@ func newVolumeRecords() *volumeRecords {
 	return &volumeRecords{
 		cachedChecksums: newCache[checksums](maxCachedChecksums), failedLookups: newCache[error](maxRcloneRecords),
 		emptyListings: newCache[time.Time](maxRcloneRecords), unverifiedUploads: newCache[*uploadedVersion](maxRcloneRecords),
-		refusalTimes: newCache[time.Time](maxRcloneRecords),
+		refusalTimes: newCache[time.Time](maxRcloneRecords), damagedTags: newCache[struct{}](maxCachedChecksums),
 	}
 }
 

@@ -30,10 +30,11 @@ const (
 	multistatusStart, multistatusEnd = `<D:multistatus xmlns:D="DAV:">`, `</D:multistatus>`
 )
 
-// property is a name and the XML of the whole element.
+// property is a name, the XML of the whole element, and the HTTP status of reading it.
 type property struct {
-	name xml.Name
-	xml  string
+	name   xml.Name
+	xml    string
+	status int
 }
 
 // propertyQuery is the body of a PROPFIND.
@@ -238,7 +239,7 @@ func (e *exchange) describeResource(name string, info fs.FileInfo, query propert
 			return "", err
 		}
 		for _, value := range dead {
-			properties = append(properties, property{value.name, value.formatXML()})
+			properties = append(properties, property{value.name, value.formatXML(), http.StatusOK})
 		}
 	}
 	properties, err := e.addChecksums(properties, name, info, query)
@@ -247,7 +248,8 @@ func (e *exchange) describeResource(name string, info fs.FileInfo, query propert
 
 func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties []property) {
 	add := func(localName, value string) {
-		properties = append(properties, property{xml.Name{Space: davNamespace, Local: localName}, fmt.Sprintf("<D:%s>%s</D:%[1]s>", localName, value)})
+		text := fmt.Sprintf("<D:%s>%s</D:%[1]s>", localName, value)
+		properties = append(properties, property{xml.Name{Space: davNamespace, Local: localName}, text, http.StatusOK})
 	}
 	if info.IsDir() {
 		add("resourcetype", "<D:collection/>")
@@ -274,11 +276,14 @@ func (e *exchange) listLiveProperties(name string, info fs.FileInfo) (properties
 
 // formatProperties returns a DAV:response with the properties that query selects.
 func formatProperties(name string, isDirectory bool, query propertyQuery, properties []property) string {
-	var found, missing strings.Builder
+	var found, failed, missing strings.Builder
 	for _, p := range properties {
-		if query.omitsValues {
+		switch {
+		case query.omitsValues:
 			found.WriteString(formatName(p.name))
-		} else if query.includesAll || slices.Contains(query.names, p.name) {
+		case p.status != http.StatusOK:
+			failed.WriteString(formatPropstat(p.status, p.xml))
+		case query.includesAll || slices.Contains(query.names, p.name):
 			found.WriteString(p.xml)
 		}
 	}
@@ -290,7 +295,7 @@ func formatProperties(name string, isDirectory bool, query propertyQuery, proper
 	if isDirectory && !strings.HasSuffix(name, "/") {
 		name += "/"
 	}
-	return formatResponse(name, formatPropstat(http.StatusOK, found.String())+formatPropstat(http.StatusNotFound, missing.String()))
+	return formatResponse(name, formatPropstat(http.StatusOK, found.String())+failed.String()+formatPropstat(http.StatusNotFound, missing.String()))
 }
 
 func formatName(name xml.Name) string { return (&element{name: name}).formatXML() }

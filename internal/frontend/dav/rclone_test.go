@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -193,13 +193,14 @@ func TestListingHashesHoles(t *testing.T) {
 	})
 }
 
-func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
+func TestDamagedFileFailsOnlyItsChecksumProperty(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		writer, err := vfs.NewClient(cluster.Dial("writer", nil), "").Volume(t.Context(), strings.ToLower(t.Name()))
 		require.NoError(t, err)
-		require.NoError(t, writer.WriteFile(t.Context(), "/report", []byte("100"), 0o644))
+		const intactSize, fileSize = 1 << 20, 2 << 20
+		require.NoError(t, writer.WriteFile(t.Context(), "/report", make([]byte, fileSize), 0o644))
 		time.Sleep(time.Minute)
 		for _, node := range cluster.Storage {
 			node.Crash()
@@ -209,47 +210,25 @@ func TestRcloneGetsNoDamagedFileWithoutChecksum(t *testing.T) {
 			node.Start()
 		}
 		time.Sleep(time.Minute)
-
-		// rclone 1.73 takes the directory for empty, and so uploads a file that --ignore-existing would skip.
-		require.NoError(t, writer.WriteFile(t.Context(), "/kept", []byte("kept"), 0o644))
-		s.listForRclone(http.StatusForbidden, owncloudQuery)
-		<-s.startRequest("PUT", "/kept", strings.NewReader("other"), "User-Agent", rcloneAgent, modifyTimeHeader, "1000")
-		knownbug.ExpectFailure(t, "dav7", func(t require.TestingT) { require.Equal(t, "kept", s.readIfExists("/kept")) })
-		s.requireRestorable("/kept", "kept")
-		entries, err := writer.ReadDir(t.Context(), "/")
+		file, err := writer.OpenFile(t.Context(), "/report", os.O_RDWR, 0)
 		require.NoError(t, err)
-		for _, entry := range entries {
-			if entry.Name() != "report" {
-				require.NoError(t, writer.Remove(t.Context(), entry.Name()))
-			}
-		}
+		_, err = file.WriteAt(make([]byte, intactSize), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, writer.WriteFile(t.Context(), "/neighbor", []byte("intact"), 0o644))
 
-		s.requireRefusedWithoutChecksum("/report", "damaged")
+		const failedProperty = "SHA1:unreadable MD5:unreadable</checksum></checksums></D:prop><D:status>HTTP/1.1 500 "
+		listing := s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+		require.Contains(t, listing, fmt.Sprintf("SHA1:%x", sha1.Sum([]byte("intact"))))
+		require.Equal(t, 1, strings.Count(listing, failedProperty))
+		lookup, _ := s.requireStatus(http.StatusMultiStatus, "PROPFIND", "/report", owncloudQuery, "Depth", "0", "User-Agent", rcloneAgent)
+		require.Regexp(t, fmt.Sprintf(">%d<.*200 OK.*%s", fileSize, failedProperty), lookup)
+
+		s.requireStatus(http.StatusInternalServerError, "GET", "/report", "")
+		s.requireStatus(http.StatusPartialContent, "GET", "/report", "", "Range", "bytes=0-99")
+
+		s.requireStatus(http.StatusNoContent, "PUT", "/report", "900", "User-Agent", rcloneAgent, modifyTimeHeader, "1000")
+		require.Contains(t, s.listForRclone(http.StatusMultiStatus, owncloudQuery), fmt.Sprintf("SHA1:%x", sha1.Sum([]byte("900"))))
 	})
-}
-
-// requireRefusedWithoutChecksum adds files, so that the listing has more than listingConcurrency entries.
-func (s *testServer) requireRefusedWithoutChecksum(path, reason string) {
-	for index := range 2 * listingConcurrency {
-		require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprintf("/a%d", index), nil, 0o644))
-	}
-	for _, target := range []string{"/", path} {
-		body, _ := s.requireStatus(http.StatusForbidden, "PROPFIND", target, owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent)
-		require.Regexp(s, path+".*"+reason+".*"+omitChecksumsHeader, body)
-		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-		require.Contains(s, body, path)
-		body, _ = s.requireStatus(http.StatusMultiStatus, "PROPFIND", target, owncloudQuery, "Depth", "1")
-		require.Contains(s, body, path)
-	}
-	expected, err := s.volume.Stat(s.Context(), path)
-	require.NoError(s, err)
-	s.requireStatus(http.StatusConflict, "PUT", path, "900", "User-Agent", rcloneAgent)
-	actual, err := s.volume.Stat(s.Context(), path)
-	require.NoError(s, err)
-	require.Equal(s, formatFileTag(expected), formatFileTag(actual), "the refused PUT has changed the file's ID or generation")
-	require.Equal(s, expected.Size(), actual.Size())
-	s.requireStatus(http.StatusNoContent, "PUT", path, "900", "User-Agent", rcloneAgent, omitChecksumsHeader, "1")
-	require.Equal(s, 2*listingConcurrency+1, strings.Count(s.listForRclone(http.StatusMultiStatus, owncloudQuery), "SHA1:"))
 }
 
 func TestSlowListingSendsKeepalives(t *testing.T) {
