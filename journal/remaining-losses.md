@@ -19,7 +19,7 @@ Kind 1 is fixed or refused, and 3 is beyond a fix.
 | known3, two ordered writes | 1 | [Fixed later](bugs/known3-ordered-writes-within-a-call.md). | `TestOrderedWritesDoNotFallBetweenRequestsOfOneCall` |
 | An operator erases snapshots | 1 | It deletes only those that it has created, and lowers no count of a schedule. | `TestOperatorErasesOnlyItsOwnSnapshots` |
 | A walled administrator of a group | 1 | Servers refuse its approval of a new device under another name. | `TestDeniedGroupAdministratorAddsNobody` |
-| tunnel1 | Open | It is within the threat model, in which one metadata server counts as all. | `TestProxyCannotCallAsAnotherMetadataServer` |
+| tunnel1 | 1 | [Tunnels have TLS from end to end](bugs/tunnel1-proxy-names-the-caller.md). | `TestProxyCannotCallAsAnotherMetadataServer` |
 
 ## Rejected, without building it
 

@@ -10,18 +10,18 @@ forwarded survey. Seven known issues remained, and each fix was another rule.
 | Option | Result |
 |-|-|
 | Elect only servers that are connected to a quorum | Not built. In order1, term5 and vote1 each group has such a leader. |
-| A byte stream through a third server, with TLS from end to end | Not built. The executors read sockets, so it needs a second kind of connection. Metadata servers trust each other equally, so the TLS adds nothing. |
-| **Forward every call in the pool, in the envelope that clients already use** | Chosen. Callers do not change, and the simulation runs the real code. The models already allow late and repeated messages. |
+| **A byte stream through a third server, with TLS from end to end** | Chosen second. It is a connection of its own on both links, so TCP controls its flow. The caller reads it with the goroutine that systems without epoll use. |
+| Forward every call in the pool, in the envelope that clients already use | Chosen first, on the wrong guess that the TLS adds nothing. The proxy [could call as any server](bugs/tunnel1-proxy-names-the-caller.md). |
 
 Routes come from probes over the whole path, four times a second, and through proxies only while the direct one takes over 200 ms. A table of the peers' own measurements would be up to one
-interval old, and would route to a dead server through a third. A tunnel has one proxy. A target of the third release refuses the probe, so it gets no tunnel during a rolling upgrade.
+interval old, and would route to a dead server through a third. A tunnel has one proxy. A server of the third release can be a target, but no proxy.
 
 The first version left clients' forwarded requests out of the tunnels. A server then followed a leader to which it could not forward, and seed 8 of the lasting faults had calls of 9 to 27 s
 instead of 3 to 6 s.
 
 Raft's clock is slowed so that an election timeout covers three round trips to the nearest quorum. The pool's estimate grows by a quarter per ping, so the probes supply the round trip.
 
-On real processes under `mixed` at 2,000 mutations/s, a link that dropped every packet for 10 s got its tunnels after 0.8 and 0.9 s. The longest call took 138 ms.
+On real processes under `mixed` at 2,000 mutations/s, a link that dropped every packet for 10 s got its tunnels, of the first design, after 0.8 and 0.9 s. The longest call took 138 ms.
 
 ## Known issues
 

@@ -141,10 +141,14 @@ func (c *clientConn) connect() {
 	})
 }
 
-func (c *clientConn) dial() (Conn, error) {
+func (c *clientConn) dial() (conn Conn, err error) {
 	dialContext, cancelDial := context.WithTimeout(c.pool.ctx, dialTimeout)
 	defer cancelDial()
-	conn, err := c.pool.network.Dial(dialContext, c.target.address)
+	if c.target.proxy == "" {
+		conn, err = c.pool.network.Dial(dialContext, c.target.address)
+	} else {
+		conn, err = c.pool.network.DialTunnel(dialContext, c.target.proxy, c.target.address)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ type Endpoint struct {
 
 // NewEndpoint does not connect.
 func (p *Pool) NewEndpoint(address string, role Role) *Endpoint {
-	return &Endpoint{pool: p, target: endpoint{address, role}}
+	return &Endpoint{pool: p, target: endpoint{address: address, role: role}}
 }
 
 // GetAddress returns the argument of NewEndpoint.
@@ -31,6 +31,14 @@ func (e *Endpoint) getConn(create bool) *clientConn {
 		e.conn.Store(conn)
 	}
 	return conn
+}
+
+// getRoutedConn returns the connection for a call.
+func (e *Endpoint) getRoutedConn() *clientConn {
+	if routed := e.pool.getEndpoint(e.target.address, e.target.role); routed.proxy != "" {
+		return e.pool.getConn(routed, true)
+	}
+	return e.getConn(true)
 }
 
 // GetStatus is Pool.GetServerStatus for the direct connection.

@@ -21,6 +21,13 @@ var (
 	deliverMetaMethod = NewMethod[envelope, rawMessage](0xfffc, "DeliverMeta", RoleMeta, RoleMeta)
 )
 
+// AllowMetaForwarding lets a proxy make the call in the name of another metadata server. The handler must accept late
+// and repeated requests. It is part of the declaration.
+func (m *Method[Request, Response]) AllowMetaForwarding() *Method[Request, Response] {
+	m.allowsMetaForwarding = true
+	return m
+}
+
 // StartForwarded is like Start, but sends request by way of the metadata server at proxyAddress. If that
 // server cannot forward it, the error is Unavailable or Overloaded.
 func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, address string, request *Request, timeout Timeout, callback func(*Response, error)) {
@@ -51,9 +58,10 @@ func classifyHopError(err error) error {
 	return err
 }
 
-// EnableForwarding makes a metadata server a proxy for the addresses that isTarget accepts, and a target
+// EnableForwarding makes a metadata server a proxy of requests and tunnels for the addresses that isTarget accepts, and a target
 // of other proxies. pool must carry no other calls, because callers can fill its queues.
 func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool) {
+	s.isForwardingTarget.Store(&isTarget)
 	forwardMethod.register(s, false, func(call *serverCall, request Message) {
 		if outer := request.(*envelope); isTarget(outer.name) {
 			call.forwardRequest(pool, outer)
@@ -74,7 +82,7 @@ func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
 		inner := request.(*envelope)
 		if err := checkProxy(call.caller); err != nil {
 			call.reply(nil, err)
-		} else if !mayBeTunneled(inner.methodID) {
+		} else if handler := (*s.handlers.Load())[inner.methodID]; handler == nil || !handler.allowsMetaForwarding {
 			call.reply(nil, errcode.New(errcode.Unavailable, "method %d accepts no forwarded request of a metadata server", inner.methodID))
 		} else {
 			call.deliverRequest(inner, RoleMeta)
@@ -108,11 +116,6 @@ func (call *serverCall) forwardRequest(pool *Pool, outer *envelope) {
 		method := deliverMethod
 		if caller.Role == RoleMeta {
 			method = deliverMetaMethod
-		}
-		if call.header.callID == oneWayCallID {
-			share.Add(-1)
-			call.reply(&rawMessage{}, method.Send(pool, address, inner))
-			return
 		}
 		method.Start(pool, address, inner, timeout, func(response *rawMessage, err error) {
 			share.Add(-1)

@@ -2,7 +2,6 @@ package rpc_test
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 const proxyAddress = "proxy:1"
@@ -72,7 +70,7 @@ func TestFailureToForwardIsTransient(t *testing.T) {
 	})
 }
 
-// The proxy's envelope names a caller that has sent nothing. Every method between metadata servers can be tunneled, Raft's too.
+// The proxy's envelope names a caller that has sent nothing.
 func TestProxyCannotCallAsAnotherMetadataServer(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		method := rpc.NewMethod[message, message](1000, "BetweenServers", rpc.RoleMeta, rpc.RoleMeta)
@@ -83,17 +81,18 @@ func TestProxyCannotCallAsAnotherMetadataServer(t *testing.T) {
 		})
 		f.server.EnableMetaDelivery(func(rpc.Peer) error { return nil })
 		proxyPool := newPool(t, f.net.NewHost("proxy", rpc.Peer{Role: rpc.RoleMeta, Name: "proxy"}))
-		_ = rpc.DeliverAsMetadataServer(t.Context(), proxyPool, f.address, "absent", 1000, newMessage(1))
-		knownbug.ExpectFailure(t, "tunnel1", func(t require.TestingT) { require.Empty(t, callers) })
+		require.ErrorContains(t, rpc.DeliverAsMetadataServer(t.Context(), proxyPool, f.address, "absent", 1000, newMessage(1)), "accepts no forwarded request")
+		require.Empty(t, callers)
 	})
 }
 
 func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		forwardable := rpc.NewMethod[message, message](1000, "Forwardable", rpc.RoleMeta, rpc.RoleMeta)
-		forClients := rpc.NewMethod[message, message](1002, "ForClients", rpc.RoleMeta, rpc.RoleClient)
+		forwardable := rpc.NewMethod[message, message](1000, "Forwardable", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+		direct := rpc.NewMethod[message, message](1001, "Direct", rpc.RoleMeta, rpc.RoleMeta)
+		forClients := rpc.NewMethod[message, message](1002, "ForClients", rpc.RoleMeta, rpc.RoleClient).AllowMetaForwarding()
 		callers := make(chan rpc.Peer, 8)
-		for _, method := range []*rpc.Method[message, message]{forwardable, forClients} {
+		for _, method := range []*rpc.Method[message, message]{forwardable, direct, forClients} {
 			method.Handle(f.server, func(_ context.Context, caller rpc.Peer, request *message) (*message, error) {
 				callers <- caller
 				return request, nil
@@ -114,13 +113,7 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 		require.NoError(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)))
 		require.Equal(t, peer, <-callers)
 
-		pool.SetRoutes(map[string]rpc.Route{f.address: {Proxy: proxyAddress}})
-		forwardedCount := f.server.GetForwardedCount()
-		_, err := forwardable.Call(t.Context(), pool, f.address, newMessage(1))
-		require.NoError(t, errors.Join(err, forwardable.Send(pool, f.address, newMessage(1))))
-		require.Equal(t, []rpc.Peer{peer, peer}, []rpc.Peer{<-callers, <-callers})
-		require.Equal(t, forwardedCount, f.server.GetForwardedCount(), "it counts only clients")
-
+		require.ErrorContains(t, callForwarded(pool, direct, proxyAddress, f.address, newMessage(1)), "accepts no forwarded request")
 		require.ErrorIs(t, callForwarded(pool, forClients, proxyAddress, f.address, newMessage(1)), errcode.PermissionDenied)
 		nested := rpc.NewMethod[message, message](0xfffc, "Nested", rpc.RoleMeta)
 		require.ErrorContains(t, callForwarded(pool, nested, proxyAddress, f.address, newMessage(10)), "accepts no forwarded request")
@@ -135,8 +128,6 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 
 		isProxyRemoved.Store(true)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "the proxy is removed")
-		_, err = forwardable.Call(t.Context(), pool, f.address, newMessage(1))
-		require.ErrorContains(t, err, "the proxy is removed")
 		isProxyRemoved.Store(false)
 		pool.SetClusterID(1)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "has no cluster ID")

@@ -21,11 +21,12 @@ type descriptor struct {
 	serverRole  Role
 	callerRoles []Role
 
-	allowsOtherClusters bool
-	requiresClusterID   bool
-	isMutation          bool
-	isMaintenance       bool
-	isLongPoll          bool
+	allowsOtherClusters  bool
+	allowsMetaForwarding bool
+	requiresClusterID    bool
+	isMutation           bool
+	isMaintenance        bool
+	isLongPoll           bool
 	// mutationID is set only by a caller, with WithMutationID.
 	mutationID []byte
 }
@@ -73,7 +74,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 	response := new(Response)
 	done := make(channelObserver, 1)
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, observer: done}
-	conn, message := pool.applyRoute(m.getConn(pool, address), &call, m.addMutationID(any(request).(Message)))
+	conn, message := m.getConn(pool, address), m.addMutationID(any(request).(Message))
 	callID, err := pool.startCall(conn, &call, message, timeout)
 	if err != nil {
 		return nil, err
@@ -138,16 +139,16 @@ func (m *Method[Request, Response]) StartAt(server *Endpoint, request *Request, 
 	if server.target.role != m.serverRole {
 		panic(fmt.Sprintf("rpc: method %s needs an Endpoint of role %s", m.name, m.serverRole))
 	}
-	m.start(server.pool, server.getConn(true), request, response, payload, timeout, observer)
+	m.start(server.pool, server.getRoutedConn(), request, response, payload, timeout, observer)
 }
 
 func (d *descriptor) getConn(pool *Pool, address string) *clientConn {
-	return pool.getConn(endpoint{address, d.serverRole}, true)
+	return pool.getConn(pool.getEndpoint(address, d.serverRole), true)
 }
 
 func (m *Method[Request, Response]) start(pool *Pool, conn *clientConn, request *Request, response *Response, payload *Buffer, timeout Timeout, observer CallObserver) {
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), payload: payload, timeout: timeout, observer: observer}
-	conn, message := pool.applyRoute(conn, &call, m.addMutationID(any(request).(Message)))
+	message := m.addMutationID(any(request).(Message))
 	if _, err := pool.startCall(conn, &call, message, timeout.Duration); err != nil {
 		pool.reportFailure(observer, notSentError{err})
 	}
@@ -172,7 +173,7 @@ func (*callbackObserver[Response]) HandleStatusChange() {}
 // handler's reply, so a nil error means only that the request was queued.
 func (m *Method[Request, Response]) Send(pool *Pool, address string, request *Request) error {
 	call := pendingCall{method: &m.descriptor}
-	conn, message := pool.applyRoute(m.getConn(pool, address), &call, any(request).(Message))
+	conn, message := m.getConn(pool, address), any(request).(Message)
 	_, err := pool.startCall(conn, &call, message, 0)
 	return err
 }

@@ -94,6 +94,8 @@ type Listener interface {
 // Network creates connections under the identity of one node.
 type Network interface {
 	Dial(ctx context.Context, address string) (Conn, error)
+	// DialTunnel connects through the metadata server at proxyAddress. Handshake authenticates the server at address.
+	DialTunnel(ctx context.Context, proxyAddress, address string) (Conn, error)
 	Listen(address string) (Listener, error)
 }
 

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -44,6 +43,8 @@ type Pool struct {
 type endpoint struct {
 	address string
 	role    Role
+	// proxy is empty unless the connection is a tunnel.
+	proxy string
 }
 
 // NewPool returns a Pool without connections.
@@ -99,7 +100,7 @@ type ServerStatus = peer.Status
 // avoids unresponsive servers still learns of their recovery.
 func (p *Pool) GetServerStatus(address string, role Role) (status ServerStatus) {
 	route := p.getRoute(address, role)
-	if conn := p.getConn(endpoint{cmp.Or(route.Proxy, address), role}, false); conn != nil {
+	if conn := p.getConn(endpoint{address, role, route.Proxy}, false); conn != nil {
 		status = conn.getStatus()
 	}
 	status.RoundTrip, status.Unresponsive = max(status.RoundTrip, route.RoundTrip), status.Unresponsive || route.IsSilent
@@ -116,7 +117,7 @@ func (p *Pool) GetShortestRoundTrip() time.Duration { return p.link.GetShortestR
 // does. Called every timing.ProbeInterval, it keeps the ReceivedBytes of a live server growing, even during an
 // upload. Concurrent callers share pings.
 func (p *Pool) ProbeServer(address string, role Role) {
-	if conn := p.getConn(endpoint{cmp.Or(p.getRoute(address, role).Proxy, address), role}, false); conn != nil && conn.monitor.TryProbe(time.Now()) {
+	if conn := p.getConn(p.getEndpoint(address, role), false); conn != nil && conn.monitor.TryProbe(time.Now()) {
 		conn.sendPing()
 	}
 }

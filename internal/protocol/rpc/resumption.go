@@ -23,9 +23,9 @@ func (n *TLSNetwork) ForgetSessions() {
 }
 
 // newClientConfig keys the tickets by address, because all servers have the same TLS server name.
-func (s *tlsSessions) newClientConfig(address string) *tls.Config {
+func (s *tlsSessions) newClientConfig(address string, protocols ...string) *tls.Config {
 	config := s.config.Clone()
-	config.ClientSessionCache = addressTickets{s.tickets, address}
+	config.ClientSessionCache, config.NextProtos = addressTickets{s.tickets, address}, protocols
 	return config
 }
 

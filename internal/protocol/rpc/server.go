@@ -37,6 +37,8 @@ type Server struct {
 	authorizer   Authorizer
 	clusterID    atomic.Uint64
 	conns        sync.Map // of *serverConn keys
+	// isForwardingTarget is the argument of EnableForwarding, or nil.
+	isForwardingTarget atomic.Pointer[func(address string) bool]
 	// forwardedCount counts the requests of clients that proxies have delivered.
 	forwardedCount atomic.Uint64
 	// deliveredCalls has a *serverCall key for each unfinished request that a proxy has forwarded to this server.
@@ -172,6 +174,10 @@ func (s *Server) acceptConn(conn Conn, observer Observer) {
 		peer, err := conn.Handshake(ctx)
 		if err != nil {
 			s.closeConn(conn, err)
+			return
+		}
+		if request, ok := conn.(TunnelRequest); ok && request.GetTunnelTarget() != "" {
+			s.closeConn(conn, s.serveTunnel(request, peer))
 			return
 		}
 		s.goroutines.Add(1)

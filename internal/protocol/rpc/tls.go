@@ -63,6 +63,7 @@ func NewCheckedTLSNetwork(config *tls.Config, checkServer func(*x509.Certificate
 	config.MinVersion = tls.VersionTLS13
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.DynamicRecordSizingDisabled = true
+	config.NextProtos = []string{tunnelProtocol}
 	n := &TLSNetwork{config: config, checkServer: checkServer, resolver: resolver{lookUp: net.DefaultResolver.LookupNetIP}}
 	n.ForgetSessions()
 	return n
@@ -75,14 +76,14 @@ type TLSNetwork struct {
 	sessions    atomic.Pointer[tlsSessions]
 	checkServer func(*x509.Certificate) error
 	resolver    resolver
-	serverConns sync.Map // *tlsConn -> the *x509.Certificate of its peer
+	serverConns sync.Map // Conn -> the *x509.Certificate of its peer
 }
 
 // RecheckConnections closes the open connections whose servers now fail the check.
 func (n *TLSNetwork) RecheckConnections() {
 	for conn, certificate := range n.serverConns.Range {
 		if n.checkServer(certificate.(*x509.Certificate)) != nil {
-			conn.(*tlsConn).Close()
+			conn.(Conn).Close()
 		}
 	}
 }
@@ -98,11 +99,19 @@ var idleKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Minute, Int
 
 // Dial implements Network.
 func (n *TLSNetwork) Dial(ctx context.Context, address string) (Conn, error) {
+	conn, err := n.dialTLS(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (n *TLSNetwork) dialTLS(ctx context.Context, address string, protocols ...string) (*tlsConn, error) {
 	conn, err := n.resolver.dialAddress(ctx, &net.Dialer{KeepAliveConfig: handshakeKeepAlive}, address)
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, n, n.sessions.Load().newClientConfig(address), tls.Client)
+	return newTLSConn(conn, n, n.sessions.Load().newClientConfig(address, protocols...), tls.Client)
 }
 
 // Listen implements Network.
@@ -124,7 +133,11 @@ func (l tlsListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, l.network, l.network.sessions.Load().config, tls.Server)
+	accepted, err := newTLSConn(conn, l.network, l.network.sessions.Load().config, tls.Server)
+	if err != nil {
+		return nil, err
+	}
+	return &acceptedTLSConn{tlsConn: accepted}, nil
 }
 
 func (l tlsListener) Address() string { return l.Addr().String() }
@@ -135,7 +148,7 @@ type tlsConn struct {
 	network *TLSNetwork
 }
 
-func newTLSConn(conn net.Conn, network *TLSNetwork, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) (Conn, error) {
+func newTLSConn(conn net.Conn, network *TLSNetwork, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) (*tlsConn, error) {
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		conn.Close()
@@ -152,20 +165,27 @@ func (c *tlsConn) Handshake(ctx context.Context) (Peer, error) {
 	}
 	c.socket.buffered = true
 	_ = c.socket.Conn.(*net.TCPConn).SetKeepAliveConfig(idleKeepAlive) // Like package net, tolerate a system without these options.
-	chain := c.ConnectionState().VerifiedChains[0]
+	return c.network.admitPeer(c, c.ConnectionState())
+}
+
+// admitPeer follows the handshake of conn, whose Close must remove it from serverConns.
+func (n *TLSNetwork) admitPeer(conn Conn, state tls.ConnectionState) (Peer, error) {
+	chain := state.VerifiedChains[0]
 	peer, err := ParseChain(chain)
 	if err != nil || peer.Role == RoleClient {
 		return peer, err
 	}
 	// In this order, a concurrent RecheckConnections cannot miss the connection.
-	c.network.serverConns.Store(c, chain[0])
-	return peer, c.network.checkServer(chain[0])
+	n.serverConns.Store(conn, chain[0])
+	return peer, n.checkServer(chain[0])
 }
 
-// Read classifies errors, because in TLS 1.3 a client learns that its certificate was refused only
+func (c *tlsConn) Read(destination []byte) (int, error) { return readClassified(c.Conn, destination) }
+
+// readClassified classifies errors, because in TLS 1.3 a client learns that its certificate was refused only
 // after its handshake.
-func (c *tlsConn) Read(destination []byte) (int, error) {
-	size, err := c.Conn.Read(destination)
+func readClassified(conn *tls.Conn, destination []byte) (int, error) {
+	size, err := conn.Read(destination)
 	if err != nil && err != ErrWouldBlock { //nolint:errorlint // It is never wrapped.
 		err = classifyTLSError(err)
 	}

@@ -23,8 +23,8 @@ var (
 var (
 	ReadAccess           = rpc.NewMethod[ReadAccessRequest, ReadAccessResponse](161, "ReadAccess", rpc.RoleMeta, rpc.RoleStorage)
 	RefreshMetaAccess    = rpc.NewMethod[Empty, Empty](162, "RefreshMetaAccess", rpc.RoleMeta, rpc.RoleMeta)
-	RecordAdministrator  = rpc.NewMethod[RecordAdministratorRequest, Empty](166, "RecordAdministrator", rpc.RoleMeta, rpc.RoleMeta)
-	FindSessionRecords   = rpc.NewMethod[SessionRecordQuery, SessionRecordQuery](167, "FindSessionRecords", rpc.RoleMeta, rpc.RoleMeta)
+	RecordAdministrator  = rpc.NewMethod[RecordAdministratorRequest, Empty](166, "RecordAdministrator", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	FindSessionRecords   = rpc.NewMethod[SessionRecordQuery, SessionRecordQuery](167, "FindSessionRecords", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 	RefreshStorageAccess = rpc.NewMethod[Empty, Empty](163, "RefreshStorageAccess", rpc.RoleStorage, rpc.RoleMeta)
 )
 

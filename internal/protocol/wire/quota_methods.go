@@ -11,8 +11,8 @@ var (
 // Methods by which metadata servers divide a quota. The cluster group serves the first. A shard answers the second
 // with the volume's usage.
 var (
-	RaiseQuotaShare = rpc.NewMethod[QuotaShareRequest, QuotaShares](97, "RaiseQuotaShare", rpc.RoleMeta, rpc.RoleMeta)
-	FenceQuotaShare = rpc.NewMethod[QuotaFence, ShardQueryResponse](98, "FenceQuotaShare", rpc.RoleMeta, rpc.RoleMeta)
+	RaiseQuotaShare = rpc.NewMethod[QuotaShareRequest, QuotaShares](97, "RaiseQuotaShare", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
+	FenceQuotaShare = rpc.NewMethod[QuotaFence, ShardQueryResponse](98, "FenceQuotaShare", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 )
 
 // GetShare returns 0 for a shard that has no share yet.

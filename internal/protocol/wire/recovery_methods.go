@@ -5,7 +5,7 @@ import "github.com/blindfs/blindfs/internal/protocol/rpc"
 // Methods between metadata servers that serve a forced rejoin.
 var (
 	CopyLog                   = rpc.NewMethod[CopyLogRequest, CopyLogResponse](230, "CopyLog", rpc.RoleMeta, rpc.RoleMeta)
-	ReportShardRecovery       = rpc.NewMethod[ShardRecovery, Empty](231, "ReportShardRecovery", rpc.RoleMeta, rpc.RoleMeta)
+	ReportShardRecovery       = rpc.NewMethod[ShardRecovery, Empty](231, "ReportShardRecovery", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 	ListRevokedAdministrators = rpc.NewMethod[Empty, RevokedAdministrators](232, "ListRevokedAdministrators", rpc.RoleMeta, rpc.RoleMeta)
 )
 

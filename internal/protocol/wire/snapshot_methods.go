@@ -18,7 +18,7 @@ var (
 	PlaceHold           = rpc.NewMethod[PlaceHoldRequest, SnapshotInfo](213, "PlaceHold", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	ReleaseHold         = rpc.NewMethod[ReleaseHoldRequest, SnapshotInfo](214, "ReleaseHold", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	SetSnapshotSchedule = rpc.NewMethod[SnapshotSchedule, Empty](215, "SetSnapshotSchedule", rpc.RoleMeta, rpc.RoleClient).AsMutation()
-	StepSnapshot        = rpc.NewMethod[SnapshotStep, SnapshotStepResponse](216, "StepSnapshot", rpc.RoleMeta, rpc.RoleMeta)
+	StepSnapshot        = rpc.NewMethod[SnapshotStep, SnapshotStepResponse](216, "StepSnapshot", rpc.RoleMeta, rpc.RoleMeta).AllowMetaForwarding()
 	EndDeletion         = rpc.NewMethod[EndDeletionRequest, Empty](217, "EndDeletion", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	ListChangedKeys     = rpc.NewMethod[ListChangedKeysRequest, ListChangedKeysResponse](218, "ListChangedKeys", rpc.RoleMeta, rpc.RoleClient)
 )

@@ -21,6 +21,8 @@ type conn struct {
 	err error
 	// arrivalTimer wakes the reader when the next bytes arrive. It may be nil.
 	arrivalTimer *time.Timer
+	// tunnel is nil unless this is a proxy's end of a tunnel.
+	tunnel *tunnel
 }
 
 func (n *Net) newConnPairLocked(dialer, acceptor *host) (dialed, accepted *conn) {

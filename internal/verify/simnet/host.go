@@ -41,6 +41,11 @@ func (h *host) Listen(address string) (rpc.Listener, error) {
 
 // Dial blocks while either direction between the hosts is closed.
 func (h *host) Dial(ctx context.Context, address string) (rpc.Conn, error) {
+	return h.dial(ctx, address, func(*conn, *host) {})
+}
+
+// dial calls prepare with the mutex held, before the listener can accept.
+func (h *host) dial(ctx context.Context, address string, prepare func(accepted *conn, acceptor *host)) (rpc.Conn, error) {
 	n := h.net
 	defer context.AfterFunc(ctx, func() { n.wakeWaiters(n.topologyChanged) })()
 	n.mutex.Lock()
@@ -59,6 +64,7 @@ func (h *host) Dial(ctx context.Context, address string) (rpc.Conn, error) {
 		default:
 			l := n.listeners[address]
 			dialed, accepted := n.newConnPairLocked(h, l.host)
+			prepare(accepted, l.host)
 			l.backlog = append(l.backlog, accepted)
 			l.changed.Broadcast()
 			return dialed, nil
