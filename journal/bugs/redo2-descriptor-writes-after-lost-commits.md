@@ -67,3 +67,25 @@ The procedure restarts all clients anyway, and a refusal is better than a wrong 
 | --- | --- |
 | Every write requires the client's own commits | A mount that has lost one record of a shared log could not append again until it truncates the log or restarts. Another client's append would still succeed. |
 | Each `close` stores the generation in the inode | It adds a commit in the shard of the names to each written file, and a `close` would wait for that shard. One recovery can also lose both commits. |
+
+## Directories, evicted records and aborts
+
+**Cause.** A request names the own commits that it depends on, and could not name three kinds: those below a directory, those whose record was evicted, and those whose reply had no generation.
+
+**Fix.** Each record also keeps its session, and the client checks these cases itself once its session follows a recovery (`internal/client/content/own_commits_check.go`).
+
+| Case | After a recovery |
+| --- | --- |
+| The rename of a directory | It first looks up every file of the volume that the client wrote before the recovery, once. It is refused while one may lack its commit, which includes a file that another client has changed since. |
+| An evicted record | Every link, rename and commit of a file without a record is refused, except a truncate into the first block. |
+| An outcome from an abort, or below feature level 3 from a combiner | The file counts as lost until such a truncate. |
+
+That needs the session's ID to be exact, so a recovered shard's leader now refuses the commits, submissions, links and renames of earlier sessions at once, instead of when the cluster group has ended them.
+A rename that applies before the shard of the names knows of the recovery is concurrent with it, like one before the loss.
+
+| Rejected, without building it | Why |
+| --- | --- |
+| Refuse every rename of a directory | A client that has lost nothing could rename none until it restarts. |
+| A Bloom filter of the evicted files | It only narrows a refusal in a client that the procedure restarts anyway. |
+
+**Tests.** `TestDirectoryRenamePublishesNoOlderStateOfOwnFile`, `TestDirectoryRenameDuringOutagePublishesNoOlderState`, `TestClientIsRefusedAfterLossOfEvictedCommit` and `TestClientIsRefusedAfterLossOfWriteKnownFromAbort`. The second also passes without the leader's refusal, because the simulated shard learns of the sessions' end before a rename arrives.

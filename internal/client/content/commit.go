@@ -29,9 +29,7 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 	reply, err := t.sendCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.committedGeneration = reply.State.GetGeneration()
-		if !request.Create {
-			t.file.recordOwnCommit(t.committedGeneration, request.RequiredGeneration, supersedesEarlierCommits(request))
-		}
+		t.recordOwnCommit(request.RequiredGeneration, supersedesEarlierCommits(request))
 		t.file.cacheCommit(d, request.Extents, reply.State)
 		t.file.scheduleMerge(reply)
 		reply.SealedResult = request.SealedResult

@@ -15,8 +15,10 @@ const maxHintedPosition = 1024
 type fileCache[Key comparable, Value any] struct {
 	// moveCount counts the entries that were put at the front. It changes under the mutex.
 	moveCount atomic.Uint64
-	mutex     sync.Mutex
-	entries   *simplelru.LRU[Key, *fileEntry[Key, Value]]
+	// hintedCount is at most maxHintedPosition.
+	hintedCount uint64
+	mutex       sync.Mutex
+	entries     *simplelru.LRU[Key, *fileEntry[Key, Value]]
 }
 
 type fileEntry[Key comparable, Value any] struct {
@@ -29,17 +31,30 @@ type fileEntry[Key comparable, Value any] struct {
 // fileHint is the entry that its owner has used last with one fileCache. The zero value is ready.
 type fileHint[Key comparable, Value any] = atomic.Pointer[fileEntry[Key, Value]]
 
-// newFileCache returns a cache that keeps at least the keptCount most recently used values.
-func newFileCache[Key comparable, Value any](keptCount int) *fileCache[Key, Value] {
-	entries, _ := simplelru.NewLRU[Key, *fileEntry[Key, Value]](keptCount+maxHintedPosition, nil) // It fails only for a size below 1.
-	return &fileCache[Key, Value]{entries: entries}
+// newFileCache returns a cache that keeps at least the keptCount most recently used values. handleEviction may be nil,
+// and must not use the cache.
+func newFileCache[Key comparable, Value any](keptCount int, handleEviction func(*Value)) *fileCache[Key, Value] {
+	hintedCount := min(keptCount, maxHintedPosition)
+	entries, _ := simplelru.NewLRU(keptCount+hintedCount, func(_ Key, entry *fileEntry[Key, Value]) { // It fails only for a size below 1.
+		if handleEviction != nil {
+			handleEviction(&entry.value)
+		}
+	})
+	return &fileCache[Key, Value]{entries: entries, hintedCount: uint64(hintedCount)}
+}
+
+// listEntries returns every entry, and moves none.
+func (c *fileCache[Key, Value]) listEntries() []*fileEntry[Key, Value] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries.Values()
 }
 
 // getValue adds a missing value if initialize is not nil, and otherwise returns nil. initialize takes the zero value, and must
 // not use the cache. hint may be nil.
 func (c *fileCache[Key, Value]) getValue(key Key, hint *fileHint[Key, Value], initialize func(*Value)) *Value {
 	if hint != nil {
-		if entry := hint.Load(); entry != nil && entry.key == key && c.moveCount.Load() < entry.moveCount.Load()+maxHintedPosition {
+		if entry := hint.Load(); entry != nil && entry.key == key && c.moveCount.Load() < entry.moveCount.Load()+c.hintedCount {
 			return &entry.value
 		}
 	}

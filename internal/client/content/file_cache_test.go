@@ -8,7 +8,7 @@ import (
 
 func TestFileCacheKeepsAValueThatIsUsedThroughAHint(t *testing.T) {
 	const keptCount = 100
-	cache := newFileCache[int, int](keptCount)
+	cache := newFileCache[int, int](keptCount, nil)
 	var hint fileHint[int, int]
 	expected := cache.getValue(0, &hint, func(*int) {})
 	for key := 1; key < 5*maxHintedPosition; key++ {
@@ -29,7 +29,7 @@ func TestHintDoesNotOutliveItsEntry(t *testing.T) {
 			}
 		},
 	} {
-		cache := newFileCache[int, int](1)
+		cache := newFileCache[int, int](1, nil)
 		var hint fileHint[int, int]
 		cache.getValue(0, &hint, func(*int) {})
 		evict(cache)

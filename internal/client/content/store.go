@@ -22,7 +22,9 @@ type Engine struct {
 	merges mergeQueue
 	// ownCommits records the acknowledged commits to the files that the client has written most recently.
 	ownCommits *fileCache[ownCommitKey, ownCommits]
-	ownChanges *fileCache[ownCommitKey, ownChanges]
+	// firstCommitSessionID is the oldest session of any record, and firstEvictedSessionID that of an evicted one, or 0.
+	firstCommitSessionID, firstEvictedSessionID atomic.Uint64
+	ownChanges                                  *fileCache[ownCommitKey, ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }
@@ -31,15 +33,16 @@ type Engine struct {
 func NewEngine(client *session.Client) *Engine {
 	config := client.Config()
 	cacheBytes := cmp.Or(config.CacheBytes, defaultCacheBytes)
-	return &Engine{
+	e := &Engine{
 		client:           client,
 		defragmentDelay:  cmp.Or(config.DefragmentDelay, defaultDefragmentDelay),
 		distantRoundTrip: cmp.Or(config.DistantRoundTrip, defaultDistantRoundTrip),
 		blocks:           newBlockCache(cacheBytes),
 		maps:             newMapCache(max(cacheBytes/4, minMapCacheBytes)),
-		ownChanges:       newFileCache[ownCommitKey, ownChanges](session.MaxCachedFiles),
-		ownCommits:       newFileCache[ownCommitKey, ownCommits](maxOwnCommitFiles),
+		ownChanges:       newFileCache[ownCommitKey, ownChanges](session.MaxCachedFiles, nil),
 	}
+	e.ownCommits = newFileCache[ownCommitKey](cmp.Or(config.CommitRecordCount, defaultCommitRecordCount), e.recordEviction)
+	return e
 }
 
 // Store reads and mutates the contents of the files of one volume. It is an immutable handle, whose mutations carry its checks.
@@ -73,7 +76,7 @@ type storeState struct {
 
 // NewStore returns the Store of volume, which must belong to the client of engine.
 func NewStore(engine *Engine, volume *session.Volume, leases *readlease.Cache, guard session.Guard) *Store {
-	state := &storeState{engine: engine, volume: volume, leases: leases, files: newFileCache[format.FileID, file](session.MaxCachedFiles)}
+	state := &storeState{engine: engine, volume: volume, leases: leases, files: newFileCache[format.FileID, file](session.MaxCachedFiles, nil)}
 	state.root = &Store{storeState: state, checks: mutationChecks{guard: guard}}
 	return state.root
 }

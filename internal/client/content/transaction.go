@@ -130,6 +130,9 @@ func (t *transaction) runAttempts(ctx context.Context) (offset int64, err error)
 		}
 		t.operation = nil // No shard has seen it, so a new operation cannot apply the mutations twice.
 	}
+	if t.committedGeneration == 0 {
+		t.recordOwnCommit(0, t.isSupersedingTruncate())
+	}
 	t.extendHistory()
 	return t.file.openResult(ctx, t.operation.ID, &t.mutations[0], sealedResult)
 }
@@ -150,6 +153,9 @@ func (t *transaction) prepareRetry(ctx context.Context, cause error) error {
 // direct_commit.go has the exceptions.
 func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error) {
 	if err := t.checkHistory(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.checkOwnCommits(); err != nil {
 		return nil, err
 	}
 	var result outcome

@@ -46,7 +46,7 @@ func (s *Store) MayHaveLostWrites(history *WriteHistory) bool {
 }
 
 func (s historyState) hasRecoveryBefore(sessionID uint64) bool {
-	return s.sessionID != 0 && sessionID > s.sessionID && format.IsRecoveryBetween(s.sessionID, sessionID)
+	return hasRecoveryBetween(s.sessionID, sessionID)
 }
 
 func (h *WriteHistory) getState() historyState {
@@ -55,8 +55,7 @@ func (h *WriteHistory) getState() historyState {
 	return h.state
 }
 
-// check compares the history with the file if a recovery precedes sessionID. A file that has had a commit since the
-// recovery counts as lost, because its state does not tell which generations were skipped.
+// check compares the history with the file if a recovery precedes sessionID.
 func (h *WriteHistory) check(ctx context.Context, store *Store, id format.FileID, sessionID uint64) error {
 	recorded := h.getState()
 	isLost := recorded.isLost
@@ -65,8 +64,7 @@ func (h *WriteHistory) check(ctx context.Context, store *Store, id format.FileID
 		if err != nil && !errors.Is(err, errcode.DataMissing) {
 			return err
 		}
-		isLost = err != nil || recorded.hasUnknownGeneration || current.state.Generation < recorded.generation ||
-			format.IsRecoveryBetweenGenerations(recorded.generation, current.state.Generation)
+		isLost = err != nil || recorded.hasUnknownGeneration || current.state.mayLackGeneration(recorded.generation)
 		h.mutex.Lock()
 		h.state.sessionID, h.state.isLost = max(h.state.sessionID, sessionID), h.state.isLost || isLost
 		h.mutex.Unlock()
@@ -104,7 +102,7 @@ func (h *WriteHistory) IncludeCommit(other *WriteHistory) {
 	}
 }
 
-// checkHistory precedes an attempt. A recovered shard accepts the old sessions for a while, so the commit repeats the check.
+// checkHistory precedes an attempt. A recovered shard of an earlier release accepts the old sessions for a while, so the commit repeats the check.
 func (t *transaction) checkHistory(ctx context.Context) error {
 	history := t.checks.history
 	if history == nil {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -35,8 +36,7 @@ func (t *Tree) linkInode(ctx context.Context, id format.FileID, entry entryName,
 		key, err := t.buildChangeKey(ctx, keys, entry)
 		link := &wire.ChangeNamespaceRequest_Link{Key: key, Value: entry.buildValue(keys, id), Replace: replace, TrashId: trashID}
 		request.Change = &wire.ChangeNamespaceRequest_Link_{Link: link}
-		t.contents.RequireOwnCommits(request, id)
-		return err
+		return cmp.Or(err, t.contents.RequireOwnCommits(request, id))
 	}, entry)
 	if err != nil {
 		return Info{}, err
@@ -82,15 +82,17 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 		movedEntries = append(movedEntries, destination)
 	}
 	return t.retryEntryChange(ctx, movedEntries, func(ctx context.Context) error {
-		var destinationChild format.FileID
-		sourceChild, err := t.predictChild(ctx, source)
-		if err == nil && flags == RenameExchange {
-			destinationChild, err = t.predictChild(ctx, destination)
+		children := make([]format.FileID, len(movedEntries))
+		for index, entry := range movedEntries {
+			var err error
+			if children[index], err = t.predictChild(ctx, entry); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
-		_, err = t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+		_, err := t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
+			if err := t.checkMovedEntries(ctx, request.Operation.Session, movedEntries, children); err != nil {
+				return err
+			}
 			sourceKey, err := t.buildChangeKey(ctx, keys, source)
 			if err != nil {
 				return err
@@ -99,16 +101,36 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 			rename := &wire.ChangeNamespaceRequest_Rename{
 				Source:           sourceKey,
 				Destination:      destinationKey,
-				DestinationValue: destination.buildValue(keys, sourceChild),
+				DestinationValue: destination.buildValue(keys, children[0]),
 				NoReplace:        flags == RenameNoReplace,
 			}
 			if flags == RenameExchange {
-				rename.SourceValue = source.buildValue(keys, destinationChild)
+				rename.SourceValue = source.buildValue(keys, children[1])
 			}
 			request.Change = &wire.ChangeNamespaceRequest_Rename_{Rename: rename}
-			t.contents.RequireOwnCommits(request, sourceChild, destinationChild)
-			return err
+			return cmp.Or(err, t.contents.RequireOwnCommits(request, children...))
 		}, source, destination)
 		return err
 	})
+}
+
+// checkMovedEntries refuses to move a directory while a recovery before sessionID may have lost an own commit to any file of
+// the volume, because the client does not know which files are below it. children are the predicted ones of entries.
+func (t *Tree) checkMovedEntries(ctx context.Context, sessionID uint64, entries []entryName, children []format.FileID) error {
+	if !t.contents.MayHaveLostCommits(sessionID) {
+		return nil
+	}
+	for index, entry := range entries {
+		response, err := t.fetchEntries(ctx, []entryName{entry}, true)
+		if err != nil {
+			return err
+		}
+		if len(response.Views) == 0 || !bytes.Equal(response.Views[0].File, children[index][:]) {
+			return newChangedEntryError(EntryCondition{Name: entry.name})
+		}
+		if response.Views[0].Inode.GetType() == wire.Inode_DIRECTORY {
+			return t.contents.VerifyOwnCommits(ctx, sessionID)
+		}
+	}
+	return nil
 }

@@ -48,6 +48,8 @@ type Config struct {
 	IsYieldDisabled bool
 	// CacheBytes bounds the cache of decrypted blocks. Zero selects 32 MiB. Block maps take a quarter more.
 	CacheBytes int64
+	// CommitRecordCount is the number of files whose last commit the client can check after a recovery. Zero selects 131,072.
+	CommitRecordCount int
 	// DefragmentDelay is how long a fragmented page must go unwritten before the client merges its
 	// extents. Zero selects 1 minute, and a negative value disables background defragmentation.
 	DefragmentDelay time.Duration

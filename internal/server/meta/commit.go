@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 // maxShareRequests bounds the requests for a share that one copy of a commit causes.
@@ -103,7 +104,12 @@ func (c *pendingCommit) relayBlocks() {
 
 // checkRecovery calls checkRecoveredCommit until a recovered shard is repaired.
 func (c *pendingCommit) checkRecovery() {
-	if c.request.Create || c.target.repairedRecoveryNumber.Load() == c.target.getRecoveryNumber() {
+	recoveryNumber := c.target.getRecoveryNumber()
+	if err := session.CheckRecovery(c.request.Operation, recoveryNumber); err != nil {
+		c.finish(nil, err)
+		return
+	}
+	if c.request.Create || c.target.repairedRecoveryNumber.Load() == recoveryNumber {
 		c.propose(false)
 		return
 	}

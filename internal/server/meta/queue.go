@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/combine"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 // submitCall completes the replies of a file's queue.
@@ -77,6 +78,12 @@ func (c *submitCall) checkGeneration(reader kv.Reader) error {
 }
 
 func (c *submitCall) enterQueue() {
+	if operation := c.request.GetQueued().GetOperation(); operation != nil {
+		if err := session.CheckRecovery(operation, c.target.getRecoveryNumber()); err != nil {
+			c.Reply(nil, err)
+			return
+		}
+	}
 	// The entry can outlast the call.
 	gate, caller, request := c.server.gate, c.GetCaller(), c.request
 	c.target.queues.Submit(c, request, func() bool { return gate.HasAccessChanged(caller, request.Volume, request.Queued.SealedOperation) })

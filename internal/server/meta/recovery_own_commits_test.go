@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"fmt"
 	"io/fs"
 	"sync"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -92,18 +93,124 @@ func TestClientIsRefusedAfterLossOfResentWrite(t *testing.T) {
 	})
 }
 
+// createInDirectory returns a new file below a new directory. Its contents are in the shard of its name, or in the other.
+func (s *laggingShardScenario) createInDirectory(directoryName string, isInNameShard bool) format.FileID {
+	file := s.createInShard("file", isInNameShard)
+	directory, err := s.volume.Create(s.Context(), format.RootID, directoryName, namespace.NewInode{Mode: fs.ModeDir | 0o755})
+	require.NoError(s, err)
+	require.NoError(s, s.volume.Rename(s.Context(), format.RootID, "file", directory.ID, "file", 0))
+	return file
+}
+
+func (s *laggingShardScenario) openWriter(configure func(*client.Config)) *client.Volume {
+	volume, err := s.cluster.Dial("writer", configure).OpenVolume(s.Context(), simcluster.VolumeName)
+	require.NoError(s, err)
+	return volume
+}
+
+func (s *laggingShardScenario) renameInRoot(volume *client.Volume, source, destination string) error {
+	return volume.Rename(s.Context(), format.RootID, source, format.RootID, destination, 0)
+}
+
 func TestDirectoryRenamePublishesNoOlderStateOfOwnFile(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
-		file := s.createInOtherShard(simcluster.VolumeName, "file", nil)
-		directory, err := s.volume.Create(s.Context(), format.RootID, "temporary", namespace.NewInode{Mode: fs.ModeDir | 0o755})
-		require.NoError(s, err)
-		require.NoError(s, s.volume.Rename(s.Context(), format.RootID, "file", directory.ID, "file", 0))
+		ctx, writer, intactWriter := s.Context(), s.volume, s.cluster.OpenVolume("intact")
+		intact, lost := s.createInDirectory("intact", false), s.createInDirectory("temporary", false)
+		s.createInOtherShard(simcluster.VolumeName, "plain", nil)
+		require.NoError(s, intactWriter.WriteAt(ctx, intact, []byte("kept"), 0))
 		s.isolateReplica()
-		require.NoError(s, s.volume.WriteAt(s.Context(), file, []byte("lost"), 0))
+		require.NoError(s, writer.WriteAt(ctx, lost, []byte("lost"), 0))
 		s.loseMajority()
 		time.Sleep(time.Minute)
 
-		err = s.volume.Rename(s.Context(), format.RootID, "temporary", format.RootID, "published", 0)
-		knownbug.ExpectFailure(s, "redo2", func(t require.TestingT) { require.ErrorIs(t, err, errcode.DataMissing) })
+		require.ErrorIs(s, s.renameInRoot(writer, "temporary", "published"), errcode.DataMissing)
+		require.ErrorIs(s, writer.Rename(ctx, format.RootID, "plain", format.RootID, "temporary", namespace.RenameExchange), errcode.DataMissing)
+		require.NoError(s, s.renameInRoot(writer, "plain", "plain.1"))
+		require.NoError(s, s.renameInRoot(intactWriter, "intact", "intact.1"))
+		require.NoError(s, writer.Truncate(ctx, lost, 0))
+		require.NoError(s, s.renameInRoot(writer, "temporary", "published"))
+	})
+}
+
+// The renames have the session from before the recovery, which the cluster group ends only later.
+func TestDirectoryRenameDuringOutagePublishesNoOlderState(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		const directoryCount = 16
+		writer := s.openWriter(func(config *client.Config) { config.Timeout = -1 })
+		var files []format.FileID
+		for index := range directoryCount {
+			files = append(files, s.createInDirectory(fmt.Sprint("temporary", index), true))
+		}
+		s.isolateReplica()
+		for index, file := range files {
+			require.NoError(s, writer.WriteAt(s.Context(), file, []byte("lost"), 0))
+			_, err := writer.Lookup(s.Context(), format.RootID, fmt.Sprint("temporary", index)) // The rename then predicts its child.
+			require.NoError(s, err)
+		}
+		s.crashMetadataServers()
+		var renames sync.WaitGroup
+		for index := range directoryCount {
+			renames.Go(func() {
+				assert.Error(s, s.renameInRoot(writer, fmt.Sprint("temporary", index), fmt.Sprint("published", index)))
+			})
+		}
+		s.dropsAppends.Store(false)
+		s.forceRejoin(s.cluster.Meta[1:])
+		renames.Wait()
+
+		for index := range directoryCount {
+			_, err := s.volume.Lookup(s.Context(), format.RootID, fmt.Sprint("published", index))
+			require.ErrorIs(s, err, errcode.NotFound)
+		}
+	})
+}
+
+func TestClientIsRefusedAfterLossOfEvictedCommit(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		ctx := s.Context()
+		writer := s.openWriter(func(config *client.Config) { config.CommitRecordCount = 1 })
+		others := []format.FileID{s.createInDirectory("first", true), s.createInDirectory("second", true)}
+		file := s.createInOtherShard(simcluster.VolumeName, "temporary", nil)
+		s.isShardPinned.Store(true)
+		s.isolateReplica()
+		require.NoError(s, writer.WriteAt(ctx, file, []byte("lost"), 0))
+		for _, other := range others {
+			require.NoError(s, writer.WriteAt(ctx, other, []byte("other"), 0))
+		}
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		require.ErrorContains(s, s.renameInRoot(writer, "temporary", "file"), "too many files")
+		require.ErrorContains(s, s.renameInRoot(writer, "first", "moved"), "too many files")
+		_, err := writer.Link(ctx, file, format.RootID, "link", false)
+		require.ErrorContains(s, err, "too many files")
+		require.ErrorContains(s, writer.WriteAt(ctx, file, []byte("next"), 4), "too many files")
+		require.NoError(s, writer.Truncate(ctx, file, 0))
+		require.NoError(s, s.renameInRoot(writer, "temporary", "file"))
+	})
+}
+
+func TestClientIsRefusedAfterLossOfWriteKnownFromAbort(t *testing.T) {
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		s.createInDirectory("directory", false)
+		file := s.createInOtherShard(simcluster.VolumeName, "temporary", nil)
+		writer := s.openWriter(func(config *client.Config) { config.Timeout = -1 })
+		s.isolateReplica()
+		// The reply is lost, and the session expires before the second copy of the commit arrives.
+		s.onCommit.Store(new(sync.OnceFunc(func() {
+			s.cluster.Net.Isolate("writer")
+			go s.cluster.Net.ResetConnections("writer")
+			time.AfterFunc(time.Minute, s.cluster.Net.Heal)
+		})))
+		require.NoError(s, writer.WriteAt(s.Context(), file, []byte("lost"), 0))
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		require.ErrorContains(s, s.renameInRoot(writer, "temporary", "file"), "may have lost a commit")
+		require.ErrorContains(s, s.renameInRoot(writer, "directory", "moved"), "may have lost a commit")
+		require.ErrorContains(s, writer.WriteAt(s.Context(), file, []byte("next"), 4), "may have lost a commit")
+		require.NoError(s, writer.Truncate(s.Context(), file, 0))
+		require.NoError(s, s.renameInRoot(writer, "temporary", "file"))
 	})
 }

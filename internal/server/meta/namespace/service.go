@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/reservation"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
 // Config configures the namespace service of a metadata server.
@@ -118,7 +119,9 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 	shard := s.getVolumeShard(request.Volume)
 	var applied result
 	err = s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
-		applied, err = s.proposeCommand(ctx, shard, command)
+		if err = s.checkRecovery(ctx, shard, request); err == nil {
+			applied, err = s.proposeCommand(ctx, shard, command)
+		}
 		return err
 	})
 	if err != nil {
@@ -136,6 +139,19 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 		}
 	}
 	return view, nil
+}
+
+// checkRecovery applies session.CheckRecovery to a link or rename, in the term of the leader that proposes it.
+func (s *service) checkRecovery(ctx context.Context, shard uint32, request *wire.ChangeNamespaceRequest) error {
+	if request.GetLink() == nil && request.GetRename() == nil {
+		return nil
+	}
+	group := s.node.Group(shard)
+	if err := group.AwaitLeader(ctx); err != nil {
+		return err
+	}
+	term, _ := group.Leadership()
+	return session.CheckRecovery(request.Operation, consensus.Entry{Term: term}.GetRecoveryNumber())
 }
 
 func (s *service) updateHolds(ctx context.Context, peer rpc.Peer, request *wire.UpdateHoldsRequest) (*wire.UpdateHoldsResponse, error) {
