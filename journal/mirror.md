@@ -55,9 +55,5 @@ each round. A run with `--bandwidth`, and one with scheduled snapshots and no mi
 
 A failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
 
-## Open faults
-
-An independent run of 14 promotions and 8 switches found every volume at an allowed instant. It also found these two, both after an unmirrored change of keys:
-
-- **mirror1.** A promoted cluster admits no member before its confirmation, so a volume's administrator cannot repeat a lost wall in time. The cluster's administrator can, with `person disable`.
-- **mirror2** is [fixed](bugs/mirror2-held-snapshot-after-fork.md).
+An independent run of 14 promotions and 8 switches found every volume at an allowed instant. It also found [mirror1](bugs/mirror1-lost-revocation.md) and [mirror2](bugs/mirror2-held-snapshot-after-fork.md),
+both after an unmirrored change of keys.

@@ -27,8 +27,8 @@ func newMirrorConfirmCommand(app *application) *cobra.Command {
 		Short: "List the devices of all volumes after a promotion, and admit them",
 		Long: `A promotion can lose the last revocations, so a promoted standby admits no member. Confirm lists the devices, and
 names each volume of which this device has seen a later key. Repeat what the list lacks, then pass --yes.
-That also gives each volume that this device administers a new key. Until one of their administrators runs
-this command too, the others take no writes, and a device that saw a lost key cannot read them.`,
+That opens each volume and group that this device administers, under a new key. The others admit only their
+own administrators, who repeat their revocations and walls, and then run this command too.`,
 		Example: "  blindfs mirror confirm\n  blindfs mirror confirm --yes",
 		Args:    cobra.NoArgs,
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, _ []string) error {
@@ -58,7 +58,7 @@ this command too, the others take no writes, and a device that saw a lost key ca
 			return mirror.VisitVolumes(command.Context(), accepting, func(ctx context.Context, name string) error {
 				isWritable, err := mirror.ConfirmVolume(ctx, accepting, name)
 				if err == nil && !isWritable {
-					warn(fmt.Errorf("%q takes no changes until one of its administrators runs this command", name))
+					warn(fmt.Errorf("%q stays closed to its members until an administrator of the cluster, and then one of its own, has run this command", name))
 				}
 				return err
 			})

@@ -43,8 +43,9 @@ func VisitVolumes(ctx context.Context, c *client.Client, visit func(ctx context.
 	return err
 }
 
-// ConfirmVolume admits the members of a volume after an unplanned promotion, and starts a key epoch that tells other devices
-// of the rollback. c has that promotion in keyring.Trust. If it may not do one of the steps, isWritable says whether another has.
+// ConfirmVolume follows an unplanned promotion, which c has in keyring.Trust. As an administrator of the cluster, c admits the
+// volume's administrators. As one of those, it starts a key epoch that admits the other members and tells them of the rollback.
+// If it may not do one of the steps, isWritable says whether another has.
 func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritable bool, err error) {
 	err = backup.ConfirmMembers(ctx, c, name, func([]*wire.Approval) error { return nil })
 	if err != nil && !errors.Is(err, errcode.PermissionDenied) {
@@ -60,8 +61,9 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 		return false, err
 	}
 	config := c.Config()
+	isWritable = !volume.NeedsReview && (!volume.IsKeyRetired || volume.IsKeyRenewable)
 	if config.Identity == nil {
-		return !volume.IsKeyRetired || volume.IsKeyRenewable, nil
+		return isWritable, nil
 	}
 	// Other devices may not trust another signer, whose revocation may be lost.
 	ownKey := config.Identity.VerifyingKey()
@@ -74,5 +76,5 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 			return err == nil, err
 		}
 	}
-	return !volume.IsKeyRetired || volume.IsKeyRenewable, nil
+	return isWritable, nil
 }

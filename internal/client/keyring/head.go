@@ -52,6 +52,9 @@ func (k *Keyring) advanceHead(trust Trust) error {
 		if isCurrent, err = checkHead(path, k.volume); errors.Is(err, errcode.Corrupt) && k.supersedesHead(stored, trust.Promotion) {
 			return false, nil
 		}
+		if errors.Is(err, errcode.Corrupt) && k.volume.NeedsReview {
+			err = fmt.Errorf("%w; if you know that a standby was promoted, run 'blindfs mirror confirm' first", err)
+		}
 		// A head that an invitation or an earlier release has written has only its first line.
 		return isCurrent && bytes.Count(stored, []byte("\n")) > 1, err
 	})

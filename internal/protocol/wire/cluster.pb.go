@@ -920,7 +920,9 @@ type Volume struct {
 	// In the reply to GetVolume for a group: it awaits the confirmation of its members.
 	IsSuspended bool `protobuf:"varint,97,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// In a listing for a device: its role.
-	Role          Role `protobuf:"varint,98,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	Role Role `protobuf:"varint,98,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	// In the reply to GetVolume: it admits only its administrators, until one signs a record with the site epoch of a promotion.
+	NeedsReview   bool `protobuf:"varint,99,opt,name=needs_review,json=needsReview,proto3" json:"needs_review,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *Volume) GetRole() Role {
 		return x.Role
 	}
 	return Role_NONE
+}
+
+func (x *Volume) GetNeedsReview() bool {
+	if x != nil {
+		return x.NeedsReview
+	}
+	return false
 }
 
 // GetVolumeRequest reads a volume, with as many keyring records as fit in one reply.
@@ -1757,7 +1766,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
 	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x1b\n" +
-	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xb2\x05\n" +
+	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xd5\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1782,7 +1791,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vgrant_group\x18` \x01(\tR\n" +
 	"grantGroup\x12!\n" +
 	"\fis_suspended\x18a \x01(\bR\visSuspended\x12!\n" +
-	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\"\x8a\x02\n" +
+	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\x12!\n" +
+	"\fneeds_review\x18c \x01(\bR\vneedsReview\"\x8a\x02\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -282,7 +282,8 @@ func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccess
 	// Only a volume that is not deleted has a cached role or key epoch.
 	needsVolume := r.HasCiphertext || r.NewestKeyEpoch > 1 || !needsRole && r.Volume != 0
 	facts.Enrolled = true
-	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role)) &&
+	// A group can raise a role without an entry of the access log.
+	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role) && facts.Role >= r.Role) &&
 		(!needsVolume || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
 		(facts.KeyEpoch == 0 || r.NewestKeyEpoch <= facts.KeyEpoch) &&
 		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))

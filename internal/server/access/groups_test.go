@@ -454,3 +454,17 @@ func TestExpansionIsRefusedAfterRemovalFromGroup(t *testing.T) {
 		f.requireLockedOut(f.bob, f.alice)
 	})
 }
+
+func TestGroupRaisesCachedRole(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		carol := f.enrolPerson("carol")
+		require.NoError(f, f.administrator.GrantPerson(f.Context(), volumeName, "carol", wire.Role_READER))
+		// The request has no session or key epoch, whose lookup would refresh the role.
+		request := &wire.AwaitBatchRequest{Volume: uint64(openVolume(f.T, carol).GetID())}
+		_, err := session.Call(f.Context(), carol.Client, 1, wire.AwaitBatch, request)
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+		require.NoError(f, f.administrator.AddToGroup(f.Context(), groupName, []string{"carol"}, false))
+		_, err = session.Call(f.Context(), carol.Client, 1, wire.AwaitBatch, request)
+		require.ErrorIs(f, err, errcode.InvalidArgument, "the gate admits it, and it names no file")
+	})
+}

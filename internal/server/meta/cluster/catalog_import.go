@@ -87,6 +87,8 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 		return suffixSize == 8 && (record.IsDeleted || valueSize == 8)
 	case prefixExposedEpoch, prefixRetiredEpoch:
 		return suffixSize == 8 && (record.IsDeleted || valueSize == 4)
+	case prefixPendingReview:
+		return suffixSize > 0 && (record.IsDeleted || valueSize == 4)
 	case prefixSuspension, prefixDeletion:
 		return record.IsDeleted || valueSize >= 8
 	case prefixDuePurge:

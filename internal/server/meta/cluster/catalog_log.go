@@ -18,7 +18,7 @@ var mirroredPrefixes = slices.Sorted(slices.Values([]byte{
 	prefixVolume, prefixVolumeName, prefixQuota, prefixAuditEntry, prefixSuspension, prefixKeyringRecord, prefixApproval, prefixRole,
 	prefixGrant, prefixRecipient, prefixInvitation, prefixInvitationExpiry, prefixDisabledDevice, prefixPendingExposure, prefixExposedEpoch,
 	prefixRetainedGrant, prefixPerson, prefixDevicePerson, prefixSnapshot, prefixSchedule, prefixDueSchedule, prefixHoldApprover,
-	prefixDeletion, prefixDuePurge, prefixRetiredEpoch, prefixAdministrator, prefixDefaultSchedule,
+	prefixDeletion, prefixDuePurge, prefixRetiredEpoch, prefixAdministrator, prefixDefaultSchedule, prefixPendingReview,
 }))
 
 const (

@@ -148,6 +148,9 @@ func applyStartEpoch(tx *auditWriter, request *wire.StartEpochRequest) error {
 	if isUnconfirmed {
 		retireEpochs(tx, volume.Id, volume.KeyEpoch)
 	}
+	if !isRenewal {
+		finishReview(tx, volume.Name, record)
+	}
 	storeVolume(tx, next)
 	setCopy(tx, encodeRecordKey(volume.Id, record.Epoch), request.Record)
 	for _, group := range members.groups {

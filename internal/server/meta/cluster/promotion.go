@@ -56,6 +56,7 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 		mirrored.IsDiverged, mirrored.IsForked = false, false
 		if storeMirrored(tx, volume.Id, mirrored); !site.IsPlanned { // A revocation may be among the lost changes.
 			suspendAfterRecovery(tx, volume)
+			requireReview(tx, volume.Name, epoch)
 		}
 	}
 	if !isFenced {

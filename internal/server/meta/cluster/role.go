@@ -32,9 +32,16 @@ func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
 	}
 	role := getStoredRole(reader, deviceKey, volumeName)
 	if role < wire.Role_WRITER {
-		for _, group := range selectGrantedGroups(reader, deviceKey, listDeviceGroups(reader, deviceKey), volumeName) {
-			role = max(role, getStoredRole(reader, group.key, volumeName))
-		}
+		return getRoleThroughGroups(reader, deviceKey, volumeName, listDeviceGroups(reader, deviceKey))
+	}
+	return role
+}
+
+// getRoleThroughGroups returns the highest of a device's own role and those of groups.
+func getRoleThroughGroups(reader kv.Reader, deviceKey []byte, volumeName string, groups []deviceGroup) wire.Role {
+	role := getStoredRole(reader, deviceKey, volumeName)
+	for _, group := range selectGrantedGroups(reader, deviceKey, groups, volumeName) {
+		role = max(role, getStoredRole(reader, group.key, volumeName))
 	}
 	return role
 }

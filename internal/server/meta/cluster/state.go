@@ -74,6 +74,7 @@ const (
 	prefixCatalogLog     = 103 // position -> wire.CatalogRecord
 
 	prefixSnapshotKeyring = 104 // snapshot ID -> volume ID; snapshot ID, a key of the keyring tables -> its value before a failback
+	prefixPendingReview   = 105 // volume name -> the site epoch of an unplanned promotion that no administrator of it has accepted
 )
 
 // counter names a stored integer that starts at 0.

@@ -52,10 +52,13 @@ func isSuspended(reader kv.Reader, volumeName string) bool {
 
 // checkMembersConfirmed fails if the members of a volume are suspended.
 func checkMembersConfirmed(reader kv.Reader, volumeName string) error {
-	if isSuspended(reader, volumeName) {
-		return errcode.New(errcode.PermissionDenied, "volume %q was restored from a backup or by force-rejoin, and admits no member until an administrator of the cluster runs 'blindfs backup confirm'", volumeName)
+	switch {
+	case !isSuspended(reader, volumeName):
+		return nil
+	case needsReview(reader, volumeName):
+		return errcode.New(errcode.PermissionDenied, "volume %q is on a promoted standby, and admits no member until an administrator of the cluster runs 'blindfs mirror confirm --yes'", volumeName)
 	}
-	return nil
+	return errcode.New(errcode.PermissionDenied, "volume %q was restored from a backup or by force-rejoin, and admits no member until an administrator of the cluster runs 'blindfs backup confirm'", volumeName)
 }
 
 // getEffectiveRole returns the role that decides a device's requests.
@@ -63,7 +66,7 @@ func getEffectiveRole(reader kv.Reader, deviceKey []byte, volumeName string) wir
 	if checkMembersConfirmed(reader, volumeName) != nil {
 		return wire.Role_NONE
 	}
-	return getRole(reader, deviceKey, volumeName)
+	return getReviewedRole(reader, deviceKey, volumeName)
 }
 
 // confirmMembers with retiresKey also requires a new key epoch, which only the confirmed devices get.

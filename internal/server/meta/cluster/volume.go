@@ -167,6 +167,9 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 	}
 	tx.Delete(encodeVolumeKey(volume.Name))
 	tx.Delete(encodeSuspensionKey(volume.Name))
+	if needsReview(tx, volume.Name) {
+		tx.Delete(encodeReviewKey(volume.Name))
+	}
 	volumeCount.add(tx, -1)
 	retireVolumeID(tx, id)
 }
@@ -242,8 +245,10 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
 		}
 		suspensionErr := checkMembersConfirmed(reader, request.Name)
-		if peer.IsMember && suspensionErr != nil && !isGroup {
-			return suspensionErr
+		if peer.IsMember && !isGroup {
+			if err := cmp.Or(suspensionErr, checkRoleReviewed(reader, decodePrincipal(peer.Name), request.Name)); err != nil {
+				return err
+			}
 		}
 		if err := checkNotDeleted(reader, request.Name, errcode.NotFound); err != nil && !request.IncludeDeleted {
 			return err
@@ -261,6 +266,7 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		}
 		volume.IsKeyRenewable = isKeyRenewable(reader, volume)
 		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
+		volume.NeedsReview = needsReview(reader, volume.Name)
 		volume.IsReadOnly = role == wire.Role_READER
 		return addKeyringPage(reader, volume, request)
 	})
