@@ -30,6 +30,8 @@ const (
 	// A process is starved if its ticks are minStarvedDelay late, and minStarvedRatio times as late as another's.
 	minStarvedDelay = 12 * time.Millisecond
 	minStarvedRatio = 4
+	// halfSpeedDelay is the tick delay of a process that is taken to run at half its speed.
+	halfSpeedDelay = tickInterval / 2
 	// urgentRetryTicks and rebalanceTicks space the attempts, during each of which the group accepts no command.
 	urgentRetryTicks = 20
 )
@@ -72,6 +74,9 @@ type leaderHealth struct {
 	refusesRebalancing bool
 	isFirstGroup       bool
 	ticksSinceAttempt  uint64
+	// shardCount is the number of shards that the server leads. shardLimit is the highest such number if one server fails and
+	// the others share its shards evenly, which is the load that each is sized for.
+	shardCount, shardLimit int
 }
 
 // candidateHealth describes a responding voter.
@@ -87,6 +92,8 @@ type candidateHealth struct {
 	isDistant bool
 	// attemptTick is when it was last chosen, or 0 if that is long ago.
 	attemptTick uint64
+	// shardCount is the number of shards that its server leads or is being handed.
+	shardCount int
 }
 
 // handoverReason is a reason for a handover, with the candidates that it applies to.
@@ -111,7 +118,9 @@ var handoverReasons = []handoverReason{
 		return l.staleTicks >= staleFirstGroupTicks && c.canLead() && (l.hasFirstGroupLeader || c.followsClusterGroup)
 	}},
 	{name: "starved process", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
-		return isStarved(l.tickDelay, c.tickDelay) && c.canTakeLoad(l)
+		// A successor beyond its limit may fall behind itself, which costs more than the late answers of this leader.
+		return isStarved(l.tickDelay, c.tickDelay) && c.canTakeLoad(l) &&
+			(c.isBelowShardLimit(l) || getRelativeLoad(c.shardCount+1, c.tickDelay) < getRelativeLoad(l.shardCount, l.tickDelay))
 	}},
 	{name: "cut off from clients", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
 		return l.isCutOff && c.canTakeLoad(l)
@@ -125,12 +134,22 @@ var handoverReasons = []handoverReason{
 			requiredTicks += firstGroupDelayTicks
 		}
 		return c.rank < l.rank && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
-			(c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
+			(c.rank == 0 || c.isBelowShardLimit(l)) && (c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
 	}},
 }
 
 func isStarved(tickDelay, otherTickDelay time.Duration) bool {
 	return tickDelay >= max(minStarvedDelay, minStarvedRatio*otherTickDelay)
+}
+
+// getRelativeLoad returns a server's shards per unit of its speed.
+func getRelativeLoad(shardCount int, tickDelay time.Duration) float64 {
+	return float64(shardCount) * (1 + float64(tickDelay)/float64(halfSpeedDelay))
+}
+
+// isBelowShardLimit reports whether the candidate is sized for the leader's group too. Group 0 is no shard.
+func (c candidateHealth) isBelowShardLimit(l leaderHealth) bool {
+	return l.isFirstGroup || c.shardCount < l.shardLimit
 }
 
 // canLead excludes a replica with a backlog, because a leader serves no request until it has applied its log.

@@ -3,6 +3,7 @@ package consensus
 // Each replica measures its health, and reports it in heartbeat responses. The leader passes the reports to selectSuccessor.
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -28,13 +29,37 @@ type leadershipTransfer struct {
 	// attemptTick is when this replica last started a transfer, or 0.
 	attemptTick uint64
 	// countedRequests is the part of Group.requestCount that serverHealth has.
-	countedRequests  uint64
-	refusesTakeovers atomic.Bool
-	candidates       []candidateHealth
+	countedRequests uint64
+	refusalCount    atomic.Int64
+	candidates      []candidateHealth
+	// expectedLeader is the last known leader, or the successor during a transfer. The ticks own it.
+	expectedLeader *peer
 }
 
-// SetRefusesTakeovers sets whether this leader keeps the group from servers of a better rank. No other handover is affected.
-func (g *Group) SetRefusesTakeovers(refuses bool) { g.transfer.refusesTakeovers.Store(refuses) }
+// AddTakeoverRefusals changes the number of reasons for which this leader keeps the group from servers of a better rank. It takes
+// no lock. No other handover is affected.
+func (g *Group) AddTakeoverRefusals(delta int64) { g.transfer.refusalCount.Add(delta) }
+
+// countLedShards fills serverHealth.shardCounts. A shard without a replica here counts for its preferred leader.
+func (n *Node) countLedShards() {
+	counts, topology := n.health.shardCounts, n.GetTopology()
+	clear(counts)
+	for _, g := range n.getGroups() {
+		switch servers := getAssignment(topology, g.index).GetServers(); {
+		case g.index == 0:
+		case g.replica.isHeld.Load() && g.transfer.expectedLeader != nil:
+			counts[g.transfer.expectedLeader.name]++
+		case len(servers) > 0:
+			counts[servers[0]]++
+		}
+	}
+}
+
+// getShardLimit returns leaderHealth.shardLimit.
+func (n *Node) getShardLimit() int {
+	shardCount, otherServerCount := len(n.GetTopology().Groups)-1, max(len(n.getView().members)-1, 1)
+	return (shardCount + otherServerCount - 1) / otherServerCount
+}
 
 // getRank returns a member's index in the group's order of preferred leaders. Any other member comes last.
 func (g *Group) getRank(member *peer) int {
@@ -60,7 +85,10 @@ func (t *leadershipTransfer) tick() {
 	t.hadLongOutage = !g.isLeader() && (t.hadLongOutage || t.leaderlessTickCount >= firstGroupDelayTicks)
 	if g.isLeader() {
 		t.handOver()
-	} else if t.healthyTickCount%lagSampleTicks == 1 && g.getRank(g.node.self) < g.getRank(g.leadership.Load().leader) {
+		return
+	}
+	t.expectedLeader = cmp.Or(g.leadership.Load().leader, t.expectedLeader)
+	if t.healthyTickCount%lagSampleTicks == 1 && g.getRank(g.node.self) < g.getRank(g.leadership.Load().leader) {
 		// An idle group shows neither a slow disk, nor that a replica which waits for a snapshot lags.
 		g.writer.writeRecord(nil)
 		g.node.goroutines.Go(g.node.requestCommitIndices)
@@ -105,12 +133,15 @@ func (t *leadershipTransfer) handOver() {
 	if g.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
+	t.expectedLeader = g.node.self
 	id, reason := selectSuccessor(t.measureLeader(), t.candidates)
 	if reason == nil {
 		return
 	}
 	successor := g.replicator.findFollower(id)
 	t.attemptTick, successor.attemptTick = g.tickCount, g.tickCount
+	t.expectedLeader = successor.peer
+	g.node.countLedShards() // The other groups decide in the same tick.
 	if reason.shedsLoad {
 		g.node.health.startCooldown(time.Now())
 	}
@@ -124,7 +155,8 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 	leader := leaderHealth{
 		rank: g.getRank(n.self), writeAge: g.writer.getWriteAge(), tickDelay: n.health.getTickDelay(),
 		staleTicks: t.staleTickCount, hasFirstGroupLeader: n.Group(0).health.hadLeaderContact.Load(), isLeaving: g.configurator.isLeaving,
-		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusesTakeovers.Load(), ticksSinceAttempt: math.MaxUint64, isFirstGroup: g.index == 0,
+		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusalCount.Load() > 0, ticksSinceAttempt: math.MaxUint64, isFirstGroup: g.index == 0,
+		shardCount: n.health.shardCounts[n.self.name], shardLimit: n.getShardLimit(),
 	}
 	if t.attemptTick != 0 {
 		leader.ticksSinceAttempt = g.tickCount - t.attemptTick
@@ -140,7 +172,7 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 			hasLearner = true
 		default:
 			candidate := candidateHealth{
-				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match,
+				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match, shardCount: n.health.shardCounts[f.name],
 				isUpToDate: progress.State == tracker.StateReplicate && progress.Match >= max(g.configurator.lastConfiguration.index, g.health.commitSamples[0]),
 				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval,
 			}

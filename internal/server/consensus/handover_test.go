@@ -14,7 +14,7 @@ func TestSelectSuccessor(t *testing.T) {
 	const slow = 40 * time.Millisecond
 	for _, scenario := range []struct {
 		name string
-		// change gets a healthy leader of rank 0, and the candidates with the IDs and ranks 1 and 2.
+		// change gets a healthy leader of rank 0, and the candidates with the IDs and ranks 1 and 2. Each leads 2 shards of at most 3.
 		change         func(l leader, first, second candidate)
 		expectedID     uint64
 		expectedReason string
@@ -24,6 +24,10 @@ func TestSelectSuccessor(t *testing.T) {
 		{"all starved", func(l leader, a, b candidate) { l.tickDelay, a.tickDelay, b.tickDelay = slow, slow/3, slow/3 }, 0, ""},
 		{"starved beside a cooldown", func(l leader, a, _ candidate) { l.tickDelay, a.declinesLoad = slow, true }, 2, "starved process"},
 		{"starved beside a backlog and a distant server", func(l leader, a, b candidate) { l.tickDelay, a.isLagging, b.isDistant = slow, true, true }, 0, ""},
+		{"starved beside a server at its limit", func(l leader, a, _ candidate) { l.tickDelay, a.shardCount = minStarvedDelay, 3 }, 2, "starved process"},
+		{"starved beside servers at their limits", func(l leader, a, b candidate) { l.tickDelay, a.shardCount, b.shardCount = minStarvedDelay, 3, 3 }, 0, ""},
+		{"starved below their speed per shard", func(l leader, a, b candidate) { l.tickDelay, a.shardCount, b.shardCount = slow, 5, 3 }, 2, "starved process"},
+		{"starved in group 0", func(l leader, a, _ candidate) { l.tickDelay, l.isFirstGroup, a.shardCount = slow, true, 5 }, 1, "starved process"},
 		{"just after an attempt", func(l leader, _, _ candidate) { l.tickDelay, l.ticksSinceAttempt = slow, 1 }, 0, ""},
 		{"after a failed attempt", func(l leader, a, _ candidate) { l.tickDelay, a.attemptTick = slow, 1 }, 2, "starved process"},
 		{"cut off", func(l leader, a, _ candidate) { l.isCutOff, a.tickDelay = true, slow }, 2, "cut off from clients"},
@@ -34,14 +38,16 @@ func TestSelectSuccessor(t *testing.T) {
 		{"rank", func(l leader, _, _ candidate) { l.rank = 3 }, 1, "rank"},
 		{"rank after a short recovery", func(l leader, a, _ candidate) { l.rank, a.healthyTicks = 2, 19 }, 0, ""},
 		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.tickDelay = 2, slow }, 0, ""},
+		{"rank of a server at its limit", func(l leader, a, _ candidate) { l.rank, a.shardCount = 2, 3 }, 0, ""},
+		{"rank of a preferred server at its limit", func(l leader, a, _ candidate) { l.rank, a.rank, a.shardCount = 1, 0, 3 }, 1, "rank"},
 		{"rank refused", func(l leader, _, _ candidate) { l.rank, l.refusesRebalancing = 3, true }, 0, ""},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
-			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64}, make([]candidateHealth, 2)
+			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64, shardCount: 2, shardLimit: 3}, make([]candidateHealth, 2)
 			for index := range candidates {
 				candidates[index] = candidateHealth{
 					replicaHealth: replicaHealth{followsClusterGroup: true, healthyTicks: 100},
-					id:            uint64(index + 1), rank: index + 1, isAssigned: true, isUpToDate: true,
+					id:            uint64(index + 1), rank: index + 1, isAssigned: true, isUpToDate: true, shardCount: 2,
 				}
 			}
 			scenario.change(&l, &candidates[0], &candidates[1])

@@ -31,6 +31,8 @@ type serverHealth struct {
 	lastTickTime    time.Time
 	hasLaggingGroup bool
 	isCutOff        bool
+	// shardCounts has the number of shards that each server leads, by its name.
+	shardCounts map[string]int
 	// requestCount covers the window that began at windowStartTime, when the count of forwarded requests was forwardedCount.
 	requestCount, forwardedCount uint64
 	windowStartTime              time.Time
@@ -43,6 +45,7 @@ func (h *serverHealth) getTickDelay() time.Duration { return time.Duration(h.tic
 // measureHealth precedes the groups' ticks.
 func (n *Node) measureHealth() {
 	n.health.hasLaggingGroup = slices.ContainsFunc(n.getGroups(), func(g *Group) bool { return g.health.isLagging.Load() })
+	n.countLedShards()
 	n.health.recordTick(time.Now(), n.config.Server.GetForwardedCount())
 }
 

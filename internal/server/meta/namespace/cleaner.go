@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,15 +44,19 @@ func (s *service) runCleaner(ctx context.Context, shard uint32) {
 	// it for ever, so it may not take over until they are reclaimed.
 	group := s.node.Group(shard)
 	removed, added, _ := c.getQueueBounds(getOrphanQueue()) // A failure ends the term.
-	group.SetRefusesTakeovers(removed < added)
-	defer group.SetRefusesTakeovers(false)
+	allowTakeovers := func() {}
+	if removed < added {
+		group.AddTakeoverRefusals(1)
+		allowTakeovers = sync.OnceFunc(func() { group.AddTakeoverRefusals(-1) })
+	}
+	defer allowTakeovers()
 	for periodic.Sleep(ctx, s.GracePeriod/passesPerGracePeriod) == nil {
 		err := errors.Join(c.releaseExpiredHolds(ctx), c.reclaimOrphans(ctx), c.deliverAllTombstones(ctx))
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Debug("namespace cleanup failed", "shard", shard, "error", err)
 		}
 		if c.hasGracePeriodEnded {
-			group.SetRefusesTakeovers(false)
+			allowTakeovers()
 		}
 	}
 }
