@@ -85,7 +85,6 @@ func TestLogCatchesUpAfterLastingFaults(t *testing.T) {
 			setLogHostFaults(cluster, simnet.Faults{PacketLossRate: 0.3, BytesPerSecond: 200 << 10})
 			time.Sleep(logFaultDuration)
 			setLogHostFaults(cluster, simnet.Faults{})
-			time.Sleep(4 * time.Second) // The network has drawn the delays of the frames in transit, so the fault lasts until those arrive.
 		},
 		"crashes": newLeaderCrash(300 * time.Millisecond),
 		"pauses":  newLeaderPause(300 * time.Millisecond),

@@ -82,11 +82,12 @@ const (
 
 var errQueuePanicked = errcode.New(errcode.Internal, "the queue of the file panicked; see the server's log")
 
-// Replica reads a shard's applied state, as consensus.Group does.
+// Replica is the part of a shard's consensus.Group that the queues use.
 type Replica interface {
 	ReadLocal(read func(kv.Reader) error) error
 	TryReadLocal(read func(kv.Reader) error) error
 	Prefetch(read func(kv.Reader))
+	AddTakeoverRefusals(delta int64)
 }
 
 // Coordinator holds the queues of one shard.
@@ -133,6 +134,7 @@ func (q *queue) tryUpdate(change func(*queue)) (isCurrent bool) {
 			for _, e := range q.entries {
 				e.sendResponse(nil, errQueuePanicked)
 				q.coordinator.queuedBytes.Add(-e.getSize())
+				q.countCopies(e, -1)
 			}
 			q.answerBatchWaiter()
 			q.sendDeferredReplies()

@@ -29,6 +29,14 @@ type copyHistogram [maxCopyCount + 1]int
 // getCopyCount returns how many of its copies the operation has used, including its client's own drafts.
 func (e *entry) getCopyCount() int { return int(min(e.request.Queued.CopyNumber, maxCopyCount)) }
 
+// countCopies records that e has entered or left the queue. A handover would waste another copy and restart lastCopyDelay, so
+// the shard does not return to its preferred leader while an operation has at most one left.
+func (q *queue) countCopies(e *entry, delta int) {
+	if q.queuedCopies[e.getCopyCount()] += delta; e.getCopyCount() >= maxCopyCount-1 {
+		q.coordinator.replica.AddTakeoverRefusals(int64(delta))
+	}
+}
+
 // canSealCopy reports whether the current combiner may be announced to e. An operation waits only for those with fewer
 // copies left, so none starves once the faults end.
 func (q *queue) canSealCopy(e *entry) bool {

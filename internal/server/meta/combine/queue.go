@@ -133,7 +133,7 @@ func (q *queue) addEntry(request *wire.SubmitRequest, hasAccessChanged func() bo
 		q.entries = map[slotKey]*entry{}
 	}
 	q.entries[e.getSlot()] = e
-	q.queuedCopies[e.getCopyCount()]++
+	q.countCopies(e, 1)
 	q.linger.recordSubmission(e)
 	if e.getSlot() != q.lastSlot {
 		q.lastSlot, q.lastSlotStart = e.getSlot(), time.Now()
@@ -173,7 +173,7 @@ func (q *queue) removeEntry(e *entry, response *wire.SubmitResponse, err error) 
 	}
 	if q.entries[e.getSlot()] == e {
 		delete(q.entries, e.getSlot())
-		q.queuedCopies[e.getCopyCount()]--
+		q.countCopies(e, -1)
 		q.coordinator.queuedBytes.Add(-e.getSize())
 	}
 }

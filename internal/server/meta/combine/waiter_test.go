@@ -59,7 +59,9 @@ type storeReplica struct {
 	diskReady chan struct{}
 }
 
-func (r storeReplica) ReadLocal(read func(kv.Reader) error) error    { return r.store.View(read) }
+func (r storeReplica) ReadLocal(read func(kv.Reader) error) error { return r.store.View(read) }
+func (storeReplica) AddTakeoverRefusals(int64)                    {}
+
 func (r storeReplica) TryReadLocal(read func(kv.Reader) error) error { return r.store.TryView(read) }
 
 func (r storeReplica) Prefetch(read func(kv.Reader)) {
