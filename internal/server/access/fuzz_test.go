@@ -129,7 +129,7 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 			for _, node := range cluster.GetNodes() {
 				node.Start()
 			}
-			undoFence(t, cluster.Dial("promoter", nil))
+			undoFence(t, cluster.Dial("promoter", nil), sender.Role == rpc.RoleClient && isDestructive)
 			volume := cluster.OpenVolume("reader")
 			actual, err := readFile(t, volume, file)
 			require.NoError(t, err)
@@ -139,10 +139,15 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 	})
 }
 
-// undoFence returns a cluster to service that an administrator has fenced.
-func undoFence(t *testing.T, administrator *client.Client) {
+// undoFence returns a cluster to service that an administrator's ChangeSite has fenced. No other sender or method may change the site.
+func undoFence(t *testing.T, administrator *client.Client, mayHaveChangedSite bool) {
 	site, err := mirror.GetSite(t.Context(), administrator)
 	require.NoError(t, err)
+	if !mayHaveChangedSite {
+		require.Equal(t, wire.Site_PRIMARY, site.Role)
+		require.Zero(t, site.Epoch)
+		require.Zero(t, site.PeerId)
+	}
 	if site.Role == wire.Site_FENCED {
 		require.NoError(t, mirror.PromoteFenced(t.Context(), administrator))
 	}
