@@ -30,10 +30,15 @@ const (
 type applyLoad struct {
 	// commandCount counts the commands that have applied since the last tick.
 	commandCount atomic.Int64
-	isHigh       atomic.Bool
+	// lastCommandCount is its value at the last tick.
+	lastCommandCount atomic.Int64
 }
 
-func (l *applyLoad) recordTick() { l.isHigh.Store(l.commandCount.Swap(0) > maxInlineCommandsPerTick) }
+func (l *applyLoad) recordTick() { l.lastCommandCount.Store(l.commandCount.Swap(0)) }
+
+func (l *applyLoad) exceeds(commandsPerTick int64) bool {
+	return l.lastCommandCount.Load() > commandsPerTick
+}
 
 // InlineApplier is an optional interface of a StateMachine. Apply may then be abandoned at any call of its kv.Writer, and repeated.
 type InlineApplier interface {
@@ -67,7 +72,7 @@ func (a *applier) initialize(g *Group) {
 
 // scheduleApply follows a rise of the commit index.
 func (a *applier) scheduleApply() {
-	if g := a.group; a.inlineApplier != nil && !g.node.applyLoad.isHigh.Load() && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
+	if g := a.group; a.inlineApplier != nil && !g.node.applyLoad.exceeds(maxInlineCommandsPerTick) && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
 		a.inlineHook.Schedule()
 	} else {
 		a.committed.notify()

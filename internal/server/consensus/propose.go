@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -19,10 +20,12 @@ const (
 	// An entry is full at either of these limits. They bound how long one Update delays reads.
 	maxEntryCommands = 256
 	maxEntryBytes    = 256 << 10
-	// Commands wait in the queue, and so share an entry, while this many entries are uncommitted.
-	// A full entry waits only for the higher limit. See journal/tail-latency.md.
-	maxUncommittedEntries     = 4
-	maxUncommittedFullEntries = 16
+	// Commands wait in the queue, and so share an entry, while maxUncommittedEntries are uncommitted. Above a load of
+	// maxPromptCommandsPerTick in all groups, an entry that is not full waits for the lower limit, which saves CPU
+	// time and can cost a third sync. See journal/tail-latency.md.
+	maxUncommittedEntries      = 16
+	maxUncommittedSmallEntries = 4
+	maxPromptCommandsPerTick   = int64(10_000 * tickInterval / time.Second)
 )
 
 type callback = func(result any, err error)
@@ -124,8 +127,8 @@ func (p *proposer) isEntryDue() bool {
 		return false
 	}
 	limit := uint64(maxUncommittedEntries)
-	if len(p.queuedCommands) >= maxEntryCommands || p.queuedBytes >= maxEntryBytes {
-		limit = maxUncommittedFullEntries
+	if len(p.queuedCommands) < maxEntryCommands && p.queuedBytes < maxEntryBytes && g.node.applyLoad.exceeds(maxPromptCommandsPerTick) {
+		limit = maxUncommittedSmallEntries
 	}
 	return g.log.getLastIndex()-g.commitIndex < limit && !g.writer.isQueueFull() && !g.applier.isQueueFull()
 }

@@ -42,7 +42,7 @@ func TestCommitsWaitForAtMostTwoSyncs(t *testing.T) {
 	runWithFastNetwork(t, func(t *testing.T, c *testCluster, g *Group) {
 		c.setSyncDelay(syncDelay)
 		var requests sync.WaitGroup
-		for range 100 {
+		for range 1000 { // The load lasts for several ticks.
 			requests.Add(1)
 			start := time.Now()
 			g.ProposeAsync(make([]byte, 1024), func(_ any, err error) {
@@ -50,7 +50,7 @@ func TestCommitsWaitForAtMostTwoSyncs(t *testing.T) {
 				assert.LessOrEqual(t, time.Since(start), 2*syncDelay+2*testNetworkDelay)
 				requests.Done()
 			})
-			time.Sleep(syncDelay * 3 / 5)
+			time.Sleep(syncDelay / 4)
 		}
 		requests.Wait()
 	})
