@@ -2,19 +2,23 @@ package session
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 const (
 	// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
 	credentialsInterval = time.Minute
-	// idleCredentialsInterval is the period at which a client that makes no calls asks all servers, and not only one.
-	idleCredentialsInterval = time.Hour
+	// idleAnswerCount is the number of servers whose revocations a client without calls reads. It is a majority of the largest
+	// group, so only revoked servers that could take over a group can withhold them together.
+	idleAnswerCount = 3
 	// majorityTimeout is how long fetchRevocations waits for a majority after the first answer.
 	majorityTimeout = timing.QueryTimeout
 )
@@ -22,32 +26,60 @@ const (
 // maintainCredentials updates the credentials once before it returns, so that short commands do so too,
 // and then in the background. A failure leaves the client usable, and the next period retries.
 func (c *Client) maintainCredentials(ctx context.Context) {
-	var surveyTime time.Time
-	update := func(ctx context.Context) {
-		addresses := []string{c.meta.SelectReplica()}
-		if c.pool.TakeActivity() || time.Since(surveyTime) >= idleCredentialsInterval {
-			addresses, surveyTime = c.meta.GetAddresses(), time.Now()
-		}
-		c.fetchRevocations(ctx, addresses)
-		c.renewCertificateIfDue(ctx)
-	}
-	update(ctx)
+	c.fetchRevocations(ctx)
+	c.renewCertificateIfDue(ctx)
 	c.StartTask(func(ctx context.Context) {
 		for range periodic.Ticks(ctx, credentialsInterval) {
-			update(ctx)
+			if c.pool.TakeActivity() {
+				c.fetchRevocations(ctx)
+			} else {
+				c.fetchRevocationsWhileIdle()
+			}
+			c.renewCertificateIfDue(ctx)
 		}
 	})
 }
 
-// fetchRevocations usually asks every metadata server, because a revoked one would withhold its own revocation.
+// fetchRevocationsWhileIdle leaves only the connection that renews the session, so that idle clients cost no connection per server.
+func (c *Client) fetchRevocationsWhileIdle() {
+	home := c.meta.SelectReplica()
+	others := slices.DeleteFunc(slices.Clone(c.meta.GetAddresses()), func(address string) bool { return address == home })
+	rand.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	addresses := make(chan string, len(others)+1)
+	for _, address := range slices.Insert(others, 0, home) {
+		addresses <- address
+	}
+	close(addresses)
+	for range idleAnswerCount {
+		c.StartTask(func(ctx context.Context) {
+			for address := range addresses {
+				err := c.fetchServerRevocations(ctx, address)
+				if address != home {
+					c.pool.CloseConnectionIfInactive(address, rpc.RoleMeta)
+				}
+				if err == nil {
+					return
+				}
+			}
+		})
+	}
+}
+
+func (c *Client) fetchServerRevocations(ctx context.Context, address string) error {
+	_, err := c.config.Credentials.SyncWithServer(ctx, c.pool, wire.SyncMetaCredentials, address, &wire.ServerCredentials{})
+	if err != nil {
+		c.config.Logger.Debug("revocations were not updated", "error", err)
+	}
+	return err
+}
+
+// fetchRevocations asks every metadata server, because a revoked one would withhold its own revocation.
 // It waits only for a majority, so that a server that is down causes no delay. Later answers still take effect.
-func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
+func (c *Client) fetchRevocations(ctx context.Context) {
+	addresses := c.meta.GetAddresses()
 	results := make(chan error, len(addresses))
 	for _, address := range addresses {
-		c.StartTask(func(ctx context.Context) {
-			_, err := c.config.Credentials.SyncWithServer(ctx, c.pool, wire.SyncMetaCredentials, address, &wire.ServerCredentials{})
-			results <- err
-		})
+		c.StartTask(func(ctx context.Context) { results <- c.fetchServerRevocations(ctx, address) })
 	}
 	var timeout <-chan time.Time
 	for resultCount, successCount := 0, 0; resultCount < len(addresses) && successCount <= len(addresses)/2; resultCount++ {
@@ -57,8 +89,6 @@ func (c *Client) fetchRevocations(ctx context.Context, addresses []string) {
 				if successCount++; successCount == 1 {
 					timeout = time.After(majorityTimeout)
 				}
-			} else {
-				c.config.Logger.Debug("revocations were not updated", "error", err)
 			}
 		case <-timeout:
 			return

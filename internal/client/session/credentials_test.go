@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,13 +11,19 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-func newCredentialStore(t *testing.T) *pki.Store {
+func newAuthority(t *testing.T) *pki.Authority {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
+	return authority
+}
+
+func newCredentialStore(t *testing.T, authority *pki.Authority) *pki.Store {
 	credentials, err := authority.Issue(rpc.Peer{Role: rpc.RoleClient, Name: "administrator"})
 	require.NoError(t, err)
 	directory := t.TempDir()
@@ -28,11 +35,36 @@ func newCredentialStore(t *testing.T) *pki.Store {
 }
 
 func TestDialDoesNotWaitForUnreachableMajority(t *testing.T) {
-	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.Credentials = newCredentialStore(t) }}
+	options := simcluster.Options{StorageCount: 3, ConfigureMeta: func(config *meta.Config) { config.Credentials = newCredentialStore(t, newAuthority(t)) }}
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		cluster.Net.Partition([]string{"laptop"}, []string{"meta2", "meta3"})
 		start := time.Now()
-		cluster.Dial("laptop", func(config *client.Config) { config.Credentials = newCredentialStore(t) })
+		cluster.Dial("laptop", func(config *client.Config) { config.Credentials = newCredentialStore(t, newAuthority(t)) })
 		require.Less(t, time.Since(start), 3*time.Second)
+	})
+}
+
+// meta1 renews the session. It and meta2 have no store, so they withhold every revocation, and meta3 is unreachable.
+func TestIdleClientLearnsOfRevocationWithinMinute(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	getAuthority := sync.OnceValue(func() *pki.Authority { return newAuthority(t) })
+	getServerStore := sync.OnceValue(func() *pki.Store { return newCredentialStore(t, getAuthority()) })
+	options := simcluster.Options{MetaCount: 5, StorageCount: 3, ConfigureMeta: func(config *meta.Config) {
+		if config.ShardCount = 1; config.Name > "meta2" {
+			config.Credentials = getServerStore()
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		store := newCredentialStore(t, getAuthority())
+		laptop := cluster.Dial("laptop", func(config *client.Config) { config.Credentials = store })
+		_, err := laptop.GetSessionID(t.Context())
+		require.NoError(t, err)
+		time.Sleep(rpc.IdleTimeout + 65*time.Second)
+		require.EqualValues(t, 1, cluster.Net.GetTraffic("laptop").ConnectionCount)
+
+		cluster.Net.Partition([]string{"laptop"}, []string{"meta3"})
+		require.NoError(t, getServerStore().AddRevocations([]*wire.Revocation{getAuthority().Revoke("meta1")}))
+		time.Sleep(time.Minute)
+		require.Len(t, store.ListRevocations(), 1)
 	})
 }

@@ -34,27 +34,38 @@ func (p *Pool) TakeActivity() bool { return p.isActive.Swap(false) }
 // unresponsive, and only the next call dials it again.
 func (p *Pool) CloseIdleConnections(ctx context.Context) {
 	for range periodic.Ticks(ctx, IdleTimeout/idleCheckCount) {
-		var idle []*clientConn
-		p.mutex.Lock()
-		for target, conn := range p.conns {
-			if conn.countIdleCheck() {
-				idle = append(idle, conn)
-				delete(p.conns, target)
-			}
-		}
-		p.mutex.Unlock()
-		for _, conn := range idle {
-			conn.fail(errcode.New(errcode.Unavailable, "connection to %s was closed after %v without a call", conn.target.address, IdleTimeout))
-		}
+		p.closeConnections(func(conn *clientConn) bool { return conn.countIdleChecks(1) })
 	}
 }
 
-// countIdleCheck reports whether the connection has been idle for IdleTimeout. A failed one is never idle: it holds no
+// CloseConnectionIfInactive closes a connection without calls in the same way, unless TakeActivity would report true.
+func (p *Pool) CloseConnectionIfInactive(address string, role Role) {
+	p.closeConnections(func(conn *clientConn) bool {
+		return conn.target == endpoint{address: address, role: role} && !p.isActive.Load() && conn.countIdleChecks(idleCheckCount+1)
+	})
+}
+
+func (p *Pool) closeConnections(isIdle func(*clientConn) bool) {
+	var idle []*clientConn
+	p.mutex.Lock()
+	for target, conn := range p.conns {
+		if isIdle(conn) {
+			idle = append(idle, conn)
+			delete(p.conns, target)
+		}
+	}
+	p.mutex.Unlock()
+	for _, conn := range idle {
+		conn.fail(errcode.New(errcode.Unavailable, "connection to %s was closed because it was idle", conn.target.address))
+	}
+}
+
+// countIdleChecks reports whether the connection has been idle for IdleTimeout. A failed one is never idle: it holds no
 // resources, and records that its server is unresponsive.
-func (c *clientConn) countIdleCheck() bool {
+func (c *clientConn) countIdleChecks(count int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.idleCheckCount++; c.calls.count > 0 || c.sender.queuedBytes.Load() > 0 || c.monitor.GetHealth().Unresponsive {
+	if c.idleCheckCount += count; c.calls.count > 0 || c.sender.queuedBytes.Load() > 0 || c.monitor.GetHealth().Unresponsive {
 		c.idleCheckCount = 0
 	}
 	return c.idleCheckCount > idleCheckCount
