@@ -59,7 +59,7 @@ func TestIdleClientLearnsOfRevocationWithinMinute(t *testing.T) {
 		laptop := cluster.Dial("laptop", func(config *client.Config) { config.Credentials = store })
 		_, err := laptop.GetSessionID(t.Context())
 		require.NoError(t, err)
-		time.Sleep(rpc.IdleTimeout + 65*time.Second)
+		time.Sleep(190 * time.Second) // The connections of its first minute have closed, and so have those of two idle minutes.
 		require.EqualValues(t, 1, cluster.Net.GetTraffic("laptop").ConnectionCount)
 
 		cluster.Net.Partition([]string{"laptop"}, []string{"meta3"})
