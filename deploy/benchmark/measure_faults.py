@@ -4,7 +4,7 @@
 capacity: measures the steady closed-loop rate. Pass 70% of it as --rate to faults, drive and overload.
 faults: injects each fault of a metadata leader and of a storage server under an open-loop load.
 drive: freezes one of a storage server's two drives under that load. It needs root and a loop device.
-overload: offers three times the capacity for 30 s, and then --rate.
+overload: offers three times the capacity for at least 30 s, and then --rate.
 log: appends to one log through 30 s of failovers, and of packet loss.
 full: overwrites in a closed loop at 85% full, and samples the fragments that lack a copy.
 large: starts many storage servers, and measures the idle metadata servers and the marking of one as down.
@@ -110,7 +110,7 @@ def sleep_until(end_time: float) -> None:
 def collect_results(processes: list[subprocess.Popen[bytes]], start_time: float | None = None) -> list[Any]:
     results = [json.loads(process.communicate()[0]) for process in processes]
     if start_time and (delay := max(datetime.fromisoformat(result["start_time"]).timestamp() for result in results) - start_time) > 0.5:
-        print(f"the timeline starts {delay:.1f} s late; raise --warmup unless the cluster was overloaded")
+        print(f"the timeline starts {delay:.1f} s late; an overloaded warm-up explains up to 1.5 s, and otherwise --warmup is too short")
     print(", ".join(f"{key} {sum(result[key] for result in results):.0f}" for key in ("ops_per_second", "errors", "wrong_answers")))
     return results
 
@@ -243,11 +243,12 @@ def measure_hung_drive(cluster: Cluster, options: argparse.Namespace) -> None:
 
 def measure_overload(cluster: Cluster, options: argparse.Namespace) -> None:
     """The calls that have not started at the end of the overload are dropped, as 'bench' does after its warm-up."""
-    client_count, start_time = options.clients or 512, time.time() + options.warmup
+    client_count, start_time = options.clients or 512, time.time() + 2 * options.warmup
     benches = cluster.start_benches(client_count, options.rate, start_time + LASTING_FAULT_SECONDS, "--duration", "30s")
-    sleep_until(start_time - 5)
+    sleep_until(start_time - options.warmup)
     extra_rate = 3 * options.rate / LOAD_FRACTION - options.rate
-    collect_results(cluster.start_benches(2 * client_count, extra_rate, start_time, "--duration", f"{LASTING_FAULT_SECONDS}s", "--data-size", "512M"))
+    extra_benches = cluster.start_benches(2 * client_count, extra_rate, start_time, "--duration", f"{LASTING_FAULT_SECONDS}s", "--data-size", "256M")
+    collect_results(extra_benches, start_time)
     print_window("after the overload", collect_results(benches, start_time + LASTING_FAULT_SECONDS), 0, 10, 30)
 
 
