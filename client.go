@@ -3,6 +3,7 @@ package blindfs
 import (
 	"context"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -29,6 +30,12 @@ func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 // CreateVolume creates an empty volume with new keys. It needs the administrator's identity.
 func (c *Client) CreateVolume(ctx context.Context, name string) error {
 	return c.unwrap().CreateVolume(ctx, name)
+}
+
+// CreateCaseInsensitiveVolume is like CreateVolume, but the volume's names keep their spelling and match regardless of
+// case and Unicode normalization. That cannot be changed later, and earlier releases cannot open the volume.
+func (c *Client) CreateCaseInsensitiveVolume(ctx context.Context, name string) error {
+	return c.unwrap().CreateVolumeWithFolding(ctx, name, naming.Unicode15)
 }
 
 // Close ends the session. Its volumes, files and snapshots become unusable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
@@ -74,3 +75,6 @@ func (v *Volume) Capacity(ctx context.Context) (Capacity, error) {
 func (v *Volume) EvalSymlinks(ctx context.Context, path string) (string, error) {
 	return v.unwrap().EvalSymlinks(ctx, path)
 }
+
+// IsCaseInsensitive reports whether the volume is from [Client.CreateCaseInsensitiveVolume].
+func (v *Volume) IsCaseInsensitive() bool { return v.unwrap().GetNameFolding() != naming.Exact }

@@ -79,7 +79,8 @@ func checkDisjoint(ctx context.Context, source, target location, info fs.FileInf
 	if err != nil {
 		return err
 	}
-	sourcePrefix, targetPrefix := transfer.JoinPath(sourcePath, ""), transfer.JoinPath(targetPath, "")
+	folding := target.volume.GetNameFolding()
+	sourcePrefix, targetPrefix := folding.Fold(transfer.JoinPath(sourcePath, "")), folding.Fold(transfer.JoinPath(targetPath, ""))
 	existing, _ := target.volume.Stat(ctx, target.path)
 	if strings.HasPrefix(sourcePrefix, targetPrefix) || strings.HasPrefix(targetPrefix, sourcePrefix) || vfs.SameFile(info, existing) {
 		return errcode.New(errcode.InvalidArgument, "source %s and destination %s are the same, or one contains the other", source.path, target.path)

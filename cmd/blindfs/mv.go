@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/frontend/transfer"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -27,6 +28,9 @@ each source file that nobody has written since its copy, and reports the others.
 			ctx, sources := command.Context(), arguments[:len(arguments)-1]
 			target, err := c.openLocation(ctx, arguments[len(sources)])
 			if err != nil {
+				return err
+			}
+			if isRenamed, err := changeSpelling(ctx, c, sources, target); isRenamed || err != nil {
 				return err
 			}
 			isDirectory, err := target.isDirectory(ctx)
@@ -48,6 +52,22 @@ each source file that nobody has written since its copy, and reports the others.
 	}
 }
 
+// changeSpelling renames a single source of which target is another spelling, and reports whether it was one.
+func changeSpelling(ctx context.Context, c *connection, sources []string, target location) (bool, error) {
+	if len(sources) > 1 || target.volume.GetNameFolding() == naming.Exact {
+		return false, nil
+	}
+	source, err := c.openLocation(ctx, sources[0])
+	if err != nil || source.volumeName != target.volumeName || source.snapshotName+target.snapshotName != "" {
+		return false, err
+	}
+	isChange, err := source.volume.IsSpellingChange(ctx, source.path, target.path)
+	if !isChange {
+		return false, err
+	}
+	return true, source.volume.RenameNoReplace(ctx, source.path, target.path)
+}
+
 // isSingleDirectory reports whether sources is one directory, whose new name may end in a slash.
 func isSingleDirectory(ctx context.Context, c *connection, sources []string) bool {
 	source, err := c.openLocation(ctx, sources[0])
@@ -58,7 +78,7 @@ func isSingleDirectory(ctx context.Context, c *connection, sources []string) boo
 	return err == nil && info.IsDir()
 }
 
-// moveFile adds the destination to movedPaths, and refuses one that is there already.
+// moveFile adds the folded destination to movedPaths, and refuses one that is there already.
 func moveFile(command *cobra.Command, c *connection, argument string, target location, isDirectory bool, movedPaths map[string]bool) error {
 	ctx := command.Context()
 	source, err := c.openLocation(ctx, argument)
@@ -71,17 +91,18 @@ func moveFile(command *cobra.Command, c *connection, argument string, target loc
 	if isDirectory {
 		target.path = transfer.JoinPath(target.path, path.Base(source.path))
 	}
-	if movedPaths[target.path] {
+	foldedPath := target.volume.GetNameFolding().Fold(target.path)
+	if movedPaths[foldedPath] {
 		return errcode.New(errcode.Exists, "%s would replace %s, which this command has just moved there", source.path, target.path)
 	}
 	if source.volumeName != target.volumeName {
-		movedPaths[target.path] = true // A move that fails can have copied and removed a part.
+		movedPaths[foldedPath] = true // A move that fails can have copied and removed a part.
 		return moveToOtherVolume(command, source, target)
 	}
 	if err = checkDifferentFiles(ctx, source, target.path); err == nil {
 		err = source.volume.Rename(ctx, source.path, target.path)
 	}
-	movedPaths[target.path] = err == nil || errors.Is(err, errcode.OutcomeUnknown)
+	movedPaths[foldedPath] = err == nil || errors.Is(err, errcode.OutcomeUnknown)
 	return err
 }
 

@@ -29,7 +29,7 @@ import (
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"blindfs": main}) }
 
-var longScripts = []string{"people_backup", "people", "backup", "bench", "demo", "fsck_damage", "grow", "members", "snapshot"}
+var longScripts = []string{"people_backup", "people", "backup", "bench", "demo", "fsck_damage", "grow", "ignore_case", "members", "snapshot"}
 
 // TestScripts runs testdata/*.txtar against one cluster, each script in its own volume.
 func TestScripts(t *testing.T) {

@@ -6,19 +6,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 func newVolumeCommand(app *application) *cobra.Command {
+	var ignoresCase bool
 	create := &cobra.Command{
-		Use:     "create NAME",
+		Use:     "create NAME [--ignore-case]",
 		Short:   "Create a volume with its own keys",
 		Example: "  blindfs volume create legal\n  blindfs put brief.pdf legal:/brief.pdf",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
+			if ignoresCase {
+				return c.CreateVolumeWithFolding(command.Context(), arguments[0], naming.Unicode15)
+			}
 			return c.CreateVolume(command.Context(), arguments[0])
 		}),
 	}
+	create.Flags().BoolVar(&ignoresCase, "ignore-case", false, "match names regardless of case and Unicode normalization, as on macOS; this is permanent, and earlier releases cannot open the volume")
 	var asJSON bool
 	list := &cobra.Command{
 		Use:     "list [--json]",

@@ -11,12 +11,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/member"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -51,8 +54,18 @@ func (c *Client) RefreshCluster(ctx context.Context) (*wire.ClusterInfo, error) 
 
 // CreateVolume creates an empty volume with new keys, on the authority of this device or else of one of its groups.
 func (c *Client) CreateVolume(ctx context.Context, name string) error {
-	if config := c.Config(); config.Identity != nil && len(config.Trust.CreatorApproval) == 0 {
-		return c.CreateVolumeAsPerson(ctx, name)
+	return c.CreateVolumeWithFolding(ctx, name, naming.Exact)
+}
+
+// CreateVolumeWithFolding is CreateVolume for a volume that compares names by folding.
+func (c *Client) CreateVolumeWithFolding(ctx context.Context, name string, folding naming.Folding) error {
+	if folding != naming.Exact {
+		if err := cmp.Or(folding.Validate(), c.RequireMetaFeatureLevel(ctx, format.FeatureLevel3, "a volume that ignores case")); err != nil {
+			return err
+		}
 	}
-	return c.Client.CreateVolume(ctx, name)
+	if config := c.Config(); config.Identity != nil && len(config.Trust.CreatorApproval) == 0 {
+		return c.CreateVolumeAsPerson(ctx, name, folding)
+	}
+	return c.Client.CreateVolume(ctx, name, folding)
 }

@@ -48,7 +48,7 @@ func (a *Archive) resolveSource(ctx context.Context, sourcePath string) (*treeco
 	for _, expectedName := range listNames(sourcePath) {
 		parent := node
 		err := parent.VisitChildren(ctx, func(name string, child *treecopy.Node) error {
-			if name == expectedName {
+			if a.keys.GetNameFolding().AreEqual(name, expectedName) {
 				node = child
 			}
 			return ctx.Err()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -39,16 +40,21 @@ func CheckCreator(creator *Identity, trust Trust) error {
 // Create returns a volume with a random ID and a random key for epoch 1. Its administrators are
 // creator and the recovery identity.
 func Create(name string, creator *Identity, trust Trust) (*wire.Volume, error) {
+	return CreateWithFolding(name, naming.Exact, creator, trust)
+}
+
+// CreateWithFolding is Create for a volume that compares names by folding.
+func CreateWithFolding(name string, folding naming.Folding, creator *Identity, trust Trust) (*wire.Volume, error) {
 	if err := CheckCreator(creator, trust); err != nil {
 		return nil, fmt.Errorf("create volume %q: %w", name, err)
 	}
 	device := NewDevice(trust.getCreatorApproval(creator).MemberName, wire.Role_ADMIN, creator)
-	return createVolume(name, creator, trust, device, &wire.KeyringRecord{Delegations: [][]byte{trust.CreatorApproval}})
+	return createVolume(name, creator, trust, device, &wire.KeyringRecord{Delegations: [][]byte{trust.CreatorApproval}, NameFolding: uint32(folding)})
 }
 
-// CreateAsMember is Create for the identity of k, which is the keyring of a group with a creator grant. creator is
+// CreateAsMember is CreateWithFolding for the identity of k, which is the keyring of a group with a creator grant. creator is
 // that identity's device.
-func (k *Keyring) CreateAsMember(name string, creator Device, trust Trust) (*wire.Volume, error) {
+func (k *Keyring) CreateAsMember(name string, folding naming.Folding, creator Device, trust Trust) (*wire.Volume, error) {
 	// A member of the group could sign a third approval, with another recipient.
 	grant, signers, groupKey := k.volume.CreatorGrant, administrators{string(trust.Root[:]): true}, deriveRenewalKey(k.epochKeys[0])
 	if err := signers.delegate(grant.GetApprovals(), 0, 0); err != nil || len(grant.GetApprovals()) != 2 || !signers[string(getPublicKey(groupKey))] {
@@ -65,5 +71,6 @@ func (k *Keyring) CreateAsMember(name string, creator Device, trust Trust) (*wir
 		return nil, err
 	}
 	authority := &wire.KeyringRecord{Delegations: append(slices.Clone(grant.Approvals), delegation), RemovedAdministrators: [][]byte{approval.Signer, approval.DeviceKey}}
+	authority.NameFolding = uint32(folding)
 	return createVolume(name, k.identity, trust, creator, authority)
 }

@@ -30,6 +30,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -80,7 +81,7 @@ func ApproveCreator(recovery *Identity, name string, administrator *Identity) (T
 	return Trust{Root: recovery.VerifyingKey(), Recovery: recovery.Recipient(), CreatorApproval: signed}, err
 }
 
-// createVolume takes the delegations and removals of the first record from authority. device is that of creator.
+// createVolume takes the delegations, removals and name folding of the first record from authority. device is that of creator.
 func createVolume(name string, creator *Identity, trust Trust, device Device, authority *wire.KeyringRecord) (*wire.Volume, error) {
 	k := &Keyring{verifiedChain: &verifiedChain{}, identity: creator, volume: &wire.Volume{Name: name, BlockSize: format.BlockSize}, epochKeys: []seal.Key{seal.NewKey()}}
 	for k.volume.Id == 0 {
@@ -106,6 +107,9 @@ func createVolume(name string, creator *Identity, trust Trust, device Device, au
 	record := k.newRecord(k.epochKeys[0], devices)
 	record.CreationUnixNanoseconds = max(time.Now().UnixNano(), previous.creationTime+1)
 	record.Delegations, record.RemovedAdministrators = authority.Delegations, authority.RemovedAdministrators
+	if record.NameFolding = authority.NameFolding; record.NameFolding != 0 {
+		record.Version = chain.NameFoldingVersion
+	}
 	signed, err := chain.Sign(chain.KindRecord, record, creator.signingKey)
 	k.volume.KeyEpoch, k.volume.KeyCommitment, k.volume.Keyring = 1, record.KeyCommitment, [][]byte{signed}
 	k.volume.Grant = k.volume.Members[0].Grant
@@ -146,6 +150,9 @@ func (k *Keyring) open(name string, trust Trust) (err error) {
 		return err
 	}
 	if k.verifiedChain, err = verifyChain(name, k.volume, trust.Root); err != nil {
+		return err
+	}
+	if err := k.getNameFolding().Validate(); err != nil {
 		return err
 	}
 	// Only the keys authenticate the renewals, so their head is stored afterwards.
@@ -251,7 +258,12 @@ func (k *Keyring) HasRecord(signed []byte) bool {
 
 // Keys returns the keys of all epochs.
 func (k *Keyring) Keys() *seal.Keys {
-	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys...)
+	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys...).WithNameFolding(k.getNameFolding())
+}
+
+// getNameFolding reads the first record, which the hash chain binds to every later one.
+func (c *verifiedChain) getNameFolding() naming.Folding {
+	return naming.Folding(c.records[0].NameFolding)
 }
 
 // CheckAdministrator fails unless the keyring's identity may change the members.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -31,7 +32,7 @@ func (m *Manager) SetCreationAllowed(ctx context.Context, group string, isAllowe
 
 // CreateVolumeAsPerson creates a volume on the authority of one of this device's groups. All devices of its person
 // administer it.
-func (m *Manager) CreateVolumeAsPerson(ctx context.Context, name string) error {
+func (m *Manager) CreateVolumeAsPerson(ctx context.Context, name string, folding naming.Folding) error {
 	config := m.client.Config()
 	refusal := errcode.New(errcode.PermissionDenied, "create volume %q: the root key has approved neither this device nor one of its groups; see 'blindfs group allow-create'", name)
 	if config.Identity == nil || m.requireFeatureLevel3(ctx) != nil {
@@ -60,7 +61,7 @@ func (m *Manager) CreateVolumeAsPerson(ctx context.Context, name string) error {
 		if index < 0 {
 			return refusal
 		}
-		volume, err := opened.CreateAsMember(name, devices[index], config.Trust)
+		volume, err := opened.CreateAsMember(name, folding, devices[index], config.Trust)
 		if err == nil {
 			err = m.client.StoreNewVolume(ctx, volume)
 		}

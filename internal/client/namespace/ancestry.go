@@ -104,10 +104,10 @@ func (t *Tree) RequireAncestry(ancestry Ancestry) (*Tree, error) {
 	set.ancestors = slices.Clip(set.ancestors)
 	children := map[entryName]*Info{}
 	for _, entry := range slices.Concat(set.conditions, set.ancestors) {
-		children[entryName{entry.Parent, entry.Name}] = entry.Expected
+		children[t.foldEntry(entryName{entry.Parent, entry.Name})] = entry.Expected
 	}
 	for _, entry := range slices.Backward(ancestry) {
-		name := entryName{entry.Parent, entry.Name}
+		name := t.foldEntry(entryName{entry.Parent, entry.Name})
 		if child, isKnown := children[name]; !isKnown {
 			children[name], set.ancestors = entry.Expected, append(set.ancestors, entry)
 		} else if (child == nil) != (entry.Expected == nil) || child != nil && child.ID != entry.Expected.ID {

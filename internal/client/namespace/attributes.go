@@ -20,6 +20,8 @@ const permissionBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeStic
 // Info describes an inode.
 type Info struct {
 	ID format.FileID
+	// StoredName is set by ResolveFrom if the entry's spelling differs from the requested one.
+	StoredName string
 	// Parent is the parent of a directory. The root is its own parent.
 	Parent format.FileID
 	// Mode includes the type bits.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -16,6 +17,14 @@ import (
 type entryName struct {
 	parent format.FileID
 	name   string
+}
+
+// GetNameFolding returns the rule by which the volume compares names.
+func (t *Tree) GetNameFolding() naming.Folding { return t.volume.Keys().NameFolding() }
+
+// foldEntry returns the same value for all spellings of entry.
+func (t *Tree) foldEntry(entry entryName) entryName {
+	return entryName{entry.parent, t.GetNameFolding().Fold(entry.name)}
 }
 
 func validateNames(names ...string) error {
@@ -50,13 +59,13 @@ func (t *Tree) openEntry(ctx context.Context, parent format.FileID, view *wire.I
 	return name, child, err
 }
 
-// verifyEntry authenticates that view is the entry that was requested, and returns its child.
-func (t *Tree) verifyEntry(ctx context.Context, requested entryName, view *wire.InodeView) (format.FileID, error) {
-	name, child, err := t.openEntry(ctx, requested.parent, view)
-	if err == nil && name != requested.name {
+// verifyEntry authenticates that view is the entry that was requested, and returns its stored name and its child.
+func (t *Tree) verifyEntry(ctx context.Context, requested entryName, view *wire.InodeView) (name string, child format.FileID, err error) {
+	name, child, err = t.openEntry(ctx, requested.parent, view)
+	if err == nil && !t.GetNameFolding().AreEqual(name, requested.name) {
 		err = errcode.New(errcode.Corrupt, "lookup of %q in directory %s returned the entry %q", requested.name, requested.parent, name)
 	}
-	return child, err
+	return name, child, err
 }
 
 // changeNamespace applies a mutation at most once. build sets the request's change, and is called

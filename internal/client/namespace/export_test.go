@@ -24,5 +24,6 @@ func (t *Tree) OpenEntry(ctx context.Context, parent format.FileID, view *wire.I
 }
 
 func (t *Tree) VerifyEntry(ctx context.Context, parent format.FileID, name string, view *wire.InodeView) (format.FileID, error) {
-	return t.verifyEntry(ctx, entryName{parent, name}, view)
+	_, child, err := t.verifyEntry(ctx, entryName{parent, name}, view)
+	return child, err
 }

@@ -67,7 +67,8 @@ func (t *Tree) removeEntry(ctx context.Context, entry entryName, isDirectory boo
 	return err
 }
 
-// Rename atomically moves an entry, with the semantics of rename(2).
+// Rename atomically moves an entry, with the semantics of rename(2). If the names are two spellings of one entry, that
+// gets newName, also with RenameNoReplace.
 func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName string, newParent format.FileID, newName string, flags RenameFlags) error {
 	if flags != 0 && flags != RenameNoReplace && flags != RenameExchange {
 		return errcode.New(errcode.InvalidArgument, "rename flags %#x are not supported", flags)
@@ -103,6 +104,7 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 				Destination:      destinationKey,
 				DestinationValue: destination.buildValue(keys, children[0]),
 				NoReplace:        flags == RenameNoReplace,
+				ChangesSpelling:  flags != RenameExchange && source != destination && t.foldEntry(source) == t.foldEntry(destination),
 			}
 			if flags == RenameExchange {
 				rename.SourceValue = source.buildValue(keys, children[1])

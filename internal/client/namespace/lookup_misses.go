@@ -34,7 +34,7 @@ func (t *Tree) countMiss(missed entryName) bool {
 	var entryCount uint64
 	isUnknownName := t.leases.View(func(view *readlease.View) bool {
 		_, directory, isLeased := getLeasedInfo(view, missed.parent)
-		_, isKnown := getLeasedChild(view, missed)
+		_, isKnown := t.getLeasedChild(view, missed)
 		entryCount = directory.GetEntryCount()
 		return isLeased && !isKnown
 	})

@@ -65,6 +65,7 @@ func (t *Tree) Lookup(ctx context.Context, parent format.FileID, name string) (I
 	if err != nil {
 		return Info{}, err
 	}
+	infos[0].StoredName = "" // A lease does not record it.
 	return infos[0], nil
 }
 
@@ -133,13 +134,16 @@ func (t *Tree) predictSteps(parent format.FileID, names []string) []entryName {
 }
 
 func (t *Tree) openStep(ctx context.Context, step entryName, view *wire.InodeView) (Info, error) {
-	child, err := t.verifyEntry(ctx, step, view)
+	name, child, err := t.verifyEntry(ctx, step, view)
 	if err != nil {
 		return Info{}, err
 	}
 	info, err := t.openChildInfo(ctx, child, view)
 	if err == nil {
 		t.recordLookup(step, info, view.Inode)
+	}
+	if name != step.name {
+		info.StoredName = name
 	}
 	return info, err
 }
@@ -196,7 +200,8 @@ func (t *Tree) predictChild(ctx context.Context, name entryName) (format.FileID,
 	if len(response.Views) == 0 {
 		return format.FileID{}, newNotFoundError(name)
 	}
-	return t.verifyEntry(ctx, name, response.Views[0])
+	_, child, err := t.verifyEntry(ctx, name, response.Views[0])
+	return child, err
 }
 
 // ReadDirectory returns a page of entries, in no meaningful order. cursor is nil for the first page

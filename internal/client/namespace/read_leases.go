@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/readlease"
+	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -22,7 +23,7 @@ type (
 	inodeFactKey struct{}
 	// extendedFactKey is the key of the sealed extended attributes, a *wire.VersionedValue that may be nil.
 	extendedFactKey struct{}
-	// entryFactKey is a name, and the key of the child's ID or of noChild.
+	// entryFactKey is a folded name, and the key of the child's ID or of noChild.
 	entryFactKey string
 	// completenessFactKey is present if every entry of the directory has a fact.
 	completenessFactKey struct{}
@@ -99,7 +100,7 @@ func (t *Tree) resumeContentsLease(id format.FileID) {
 // leaseEntry records the result of a lookup. directory was read together with it, or is nil.
 func (t *Tree) leaseEntry(directory *wire.Inode, entry entryName, child format.FileID) {
 	if directory != nil {
-		t.leases.Put(getLeasedObject(entry.parent), getLeasedVersion(directory), newEntryFact(entry.name, child))
+		t.leases.Put(getLeasedObject(entry.parent), getLeasedVersion(directory), newEntryFact(t.foldEntry(entry).name, child))
 	}
 }
 
@@ -112,7 +113,7 @@ func (t *Tree) leasePage(ctx context.Context, id format.FileID, cursor []byte, r
 	facts := []readlease.Fact{{Key: pageFactKey(cursor), Value: page, Size: len(entries) * 3 * wire.NameHashSize}}
 	for i, entry := range entries {
 		page.names, page.nameHashes = append(page.names, entry.Name), append(page.nameHashes, slices.Clone(response.Views[i].NameHash))
-		facts = append(facts, newEntryFact(entry.Name, entry.Info.ID))
+		facts = append(facts, newEntryFact(t.GetNameFolding().Fold(entry.Name), entry.Info.ID))
 	}
 	if uint64(len(entries)) == response.Directory.EntryCount {
 		facts = append(facts, newCompletenessFact())
@@ -134,8 +135,8 @@ func getLeasedInfo(view *readlease.View, id format.FileID) (info Info, inode *wi
 	return opened.buildInfo(contents), opened.view.Inode, ok
 }
 
-func getLeasedChild(view *readlease.View, entry entryName) (child format.FileID, ok bool) {
-	if child, ok = view.Get(getLeasedObject(entry.parent), entryFactKey(entry.name)).(format.FileID); ok {
+func (t *Tree) getLeasedChild(view *readlease.View, entry entryName) (child format.FileID, ok bool) {
+	if child, ok = view.Get(getLeasedObject(entry.parent), entryFactKey(t.foldEntry(entry).name)).(format.FileID); ok {
 		return child, true
 	}
 	return noChild, view.Get(getLeasedObject(entry.parent), completenessFactKey{}) != nil
@@ -153,7 +154,7 @@ func (t *Tree) statLeased(id format.FileID) (info Info, isCurrent bool) {
 func (t *Tree) lookUpLeased(entry entryName) (info Info, isCurrent bool, err error) {
 	var inode *wire.Inode
 	isCurrent = t.leases.View(func(view *readlease.View) bool {
-		child, ok := getLeasedChild(view, entry)
+		child, ok := t.getLeasedChild(view, entry)
 		if child != noChild {
 			info, inode, ok = getLeasedInfo(view, child)
 		}
@@ -162,7 +163,7 @@ func (t *Tree) lookUpLeased(entry entryName) (info Info, isCurrent bool, err err
 	switch {
 	case !isCurrent:
 		return Info{}, false, nil
-	case inode == nil:
+	case inode == nil || len(entry.name) > seal.MaxNameLength: // A name that is too long can be a spelling of one that fits.
 		return Info{}, true, cmp.Or(validateNames(entry.name), newNotFoundError(entry))
 	}
 	t.recordLookup(entry, info, inode)
@@ -177,7 +178,7 @@ func (t *Tree) findLeasedPage(id format.FileID, cursor []byte) (page *directoryP
 			return false
 		}
 		for _, name := range page.names {
-			child, _ := getLeasedChild(view, entryName{id, name})
+			child, _ := t.getLeasedChild(view, entryName{id, name})
 			info, _, ok := getLeasedInfo(view, child)
 			if !ok || child == noChild {
 				return false
@@ -200,7 +201,7 @@ func (t *Tree) callChange(ctx context.Context, request *wire.ChangeNamespaceRequ
 		return metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ChangeNamespace, request)
 	}
 	defer change.End()
-	newFacts := invalidateFacts(change, request, entries)
+	newFacts := t.invalidateFacts(change, request, entries)
 	if create := request.GetCreate(); create.GetKey() != nil {
 		change.RequestNewInode(getLeasedObject(format.FileID(create.File)))
 	}
@@ -219,7 +220,7 @@ func (t *Tree) callChange(ctx context.Context, request *wire.ChangeNamespaceRequ
 }
 
 // invalidateFacts drops what request can affect, and returns by inode the facts that hold if it succeeds.
-func invalidateFacts(change *readlease.Change, request *wire.ChangeNamespaceRequest, entries []entryName) map[format.FileID][]readlease.Fact {
+func (t *Tree) invalidateFacts(change *readlease.Change, request *wire.ChangeNamespaceRequest, entries []entryName) map[format.FileID][]readlease.Fact {
 	newFacts := map[format.FileID][]readlease.Fact{}
 	if set := request.GetSetAttributes(); set != nil {
 		id := format.FileID(set.File)
@@ -232,7 +233,7 @@ func invalidateFacts(change *readlease.Change, request *wire.ChangeNamespaceRequ
 		}
 	}
 	for i, newChild := range listNewChildren(request) {
-		entry, directory := entries[i], getLeasedObject(entries[i].parent)
+		entry, directory := t.foldEntry(entries[i]), getLeasedObject(entries[i].parent)
 		change.Invalidate(directory, inodeFactKey{})
 		// The entry would count as missing if its fact were dropped first.
 		if change.Invalidate(directory, completenessFactKey{}) != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -160,6 +161,9 @@ func (r rekeyer) resealNames(ctx context.Context, directory format.FileID) error
 			_, err = r.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
 				key, err := r.buildChangeKey(ctx, keys, entry)
 				reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child)}
+				if keys.NameFolding() != naming.Exact { // The reseal must not undo a change of the spelling.
+					reseal.PreviousSealedName = view.SealedName
+				}
 				change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
 				return err
 			})

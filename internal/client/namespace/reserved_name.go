@@ -19,7 +19,7 @@ func (t *Tree) AllowReservedName() *Tree {
 
 // validateNewName is validateNames for an entry that a change would add to parent.
 func (t *Tree) validateNewName(parent format.FileID, name string) error {
-	if parent == format.RootID && name == SnapshotsDirectoryName && !t.allowsReservedName {
+	if parent == format.RootID && t.GetNameFolding().AreEqual(name, SnapshotsDirectoryName) && !t.allowsReservedName {
 		return errcode.New(errcode.InvalidArgument, "the name %q in the root directory is reserved for snapshots", name)
 	}
 	return validateNames(name)

@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -54,8 +55,9 @@ func (key Key) Derive(label string, context []byte) Key {
 
 // Keys holds the keys of one volume. It is immutable.
 type Keys struct {
-	volume    format.VolumeID
-	epochKeys []Key // epochKeys[i] is the key of epoch i+1
+	volume      format.VolumeID
+	epochKeys   []Key // epochKeys[i] is the key of epoch i+1
+	nameFolding naming.Folding
 }
 
 // NewKeys returns the keys of a volume. epochKeys are the keys of epochs 1, 2 and so on, and must not
@@ -66,6 +68,14 @@ func NewKeys(volume format.VolumeID, epochKeys ...Key) *Keys {
 	}
 	return &Keys{volume: volume, epochKeys: slices.Clone(epochKeys)}
 }
+
+// WithNameFolding returns a copy of k that applies folding before it hashes a name.
+func (k *Keys) WithNameFolding(folding naming.Folding) *Keys {
+	return &Keys{volume: k.volume, epochKeys: k.epochKeys, nameFolding: folding}
+}
+
+// NameFolding returns the rule by which the volume compares names.
+func (k *Keys) NameFolding() naming.Folding { return k.nameFolding }
 
 // Epoch returns the newest epoch, under which all values are sealed. The first epoch is 1.
 func (k *Keys) Epoch() uint32 { return uint32(len(k.epochKeys)) }

@@ -20,11 +20,11 @@ const (
 )
 
 // HashName returns the lookup key of name in directory f, for an entry that was added in an epoch from 1
-// to f.Epoch(): the prefix of that epoch, and a truncated HMAC under a key of it.
+// to f.Epoch(): the prefix of that epoch, and a truncated HMAC of the folded name under a key of it.
 func (f *FileKeys) HashName(name string, epoch uint32) []byte {
 	key := f.keys.epochKeys[epoch-1].Derive("blindfs/v1/directory-key", f.scope[:])
 	mac := hmac.New(sha256.New, key[:])
-	mac.Write([]byte(name))
+	mac.Write([]byte(f.keys.nameFolding.Fold(name)))
 	return mac.Sum(format.AppendNameEpoch(nil, epoch))[:nameHashSize]
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -29,6 +30,7 @@ func TestVectors(t *testing.T) {
 		WriteID             hexBytes               `json:"write_id"`
 		EpochKeys           [2]hexBytes            `json:"epoch_keys"`
 		NameHashes          map[string][2]hexBytes `json:"name_hashes"`
+		FoldedNameHashes    map[string][2]hexBytes `json:"folded_name_hashes"`
 		Vectors             []struct {
 			Name, Kind, Expected, Error string
 			Number                      uint64
@@ -44,6 +46,11 @@ func TestVectors(t *testing.T) {
 
 	for name, expected := range suite.NameHashes {
 		require.Equal(t, expected, [2]hexBytes{keys.HashName(name, 1), keys.HashName(name, 2)})
+	}
+	require.NotEmpty(t, suite.FoldedNameHashes)
+	for name, expected := range suite.FoldedNameHashes {
+		folding := keys.keys.WithNameFolding(naming.Unicode15).File(keys.file)
+		require.Equal(t, expected, [2]hexBytes{folding.HashName(name, 1), folding.HashName(name, 2)})
 	}
 	for _, vector := range suite.Vectors {
 		t.Run(vector.Name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -16,11 +17,11 @@ import (
 const maxKeyEpochs = 1 << 20
 
 // CreateVolume creates an empty volume with new keys. The root must have approved this device.
-func (c *Client) CreateVolume(ctx context.Context, name string) error {
+func (c *Client) CreateVolume(ctx context.Context, name string, folding naming.Folding) error {
 	if chain.IsGroupName(name) {
 		return errcode.New(errcode.InvalidArgument, "volume name %q contains ':'", name)
 	}
-	volume, err := keyring.Create(name, c.config.Identity, c.config.Trust)
+	volume, err := keyring.CreateWithFolding(name, folding, c.config.Identity, c.config.Trust)
 	if err != nil {
 		return err
 	}

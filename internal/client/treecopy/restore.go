@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -64,7 +65,7 @@ func Restore(ctx context.Context, volume *client.Volume, source *Node, target Ta
 			break
 		}
 	}
-	if err := r.incompleteSourceErr.Load(); err != nil {
+	if err := r.skippedSourceErr.Load(); err != nil {
 		return err
 	}
 	return nil
@@ -76,8 +77,8 @@ type restorer struct {
 	copies map[format.FileID]*linkedCopy
 	// foreignInodes have equal contents but also the names of another file, so the next pass replaces them.
 	foreignInodes map[format.FileID]bool
-	// incompleteSourceErr names the first source whose contents are lost. Such a file must not keep the others from being restored.
-	incompleteSourceErr atomic.Pointer[fs.PathError]
+	// skippedSourceErr names the first source whose contents are lost or whose name collides. It must not keep the others from being restored.
+	skippedSourceErr atomic.Pointer[fs.PathError]
 }
 
 // linkedCopy is the inode that gets the names of a source with several links.
@@ -111,7 +112,7 @@ func (r *restorer) verifyCopies(ctx context.Context) error {
 func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target, path string) error {
 	if err := source.CheckContents(); err != nil {
 		err = fmt.Errorf("skipped, like every other file that fsck names as incomplete in the source: %w", err)
-		r.incompleteSourceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: path, Err: err})
+		r.skippedSourceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: path, Err: err})
 		return nil
 	}
 	id, err := r.restoreInode(ctx, source, target)
@@ -129,9 +130,17 @@ func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target
 
 // restoreChildren restores small files in parallel and the rest one by one, which bounds memory.
 func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory format.FileID, ancestry namespace.Ancestry, path string) error {
+	collisions, err := r.findCollisions(ctx, source)
+	if err != nil {
+		return err
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(restoreConcurrency)
-	err := source.VisitChildren(ctx, func(name string, child *Node) error {
+	err = source.VisitChildren(ctx, func(name string, child *Node) error {
+		if err := collisions.CheckName(name); err != nil {
+			r.skippedSourceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: JoinName(path, name), Err: fmt.Errorf("skipped, like every other such name: %w", err)})
+			return nil
+		}
 		restoreChild := func() error {
 			info, err := r.tree.Lookup(ctx, directory, name)
 			if err != nil && !errors.Is(err, errcode.NotFound) {
@@ -146,6 +155,18 @@ func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory 
 		return ctx.Err()
 	})
 	return cmp.Or(tasks.Wait(), err)
+}
+
+func (r *restorer) findCollisions(ctx context.Context, directory *Node) (naming.Collisions, error) {
+	folding := r.tree.GetNameFolding()
+	collisions := naming.NewCollisions(folding)
+	if folding == naming.Exact {
+		return collisions, nil
+	}
+	return collisions, directory.VisitChildren(ctx, func(name string, _ *Node) error {
+		collisions.AddName(name)
+		return nil
+	})
 }
 
 // restoreInode returns the inode that target has afterwards. It leaves a directory's entries and attributes alone.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
+	"github.com/blindfs/blindfs/internal/client/naming"
 )
 
 // Client is one session with a cluster. All of its volumes share its connections and caches.
@@ -51,9 +52,14 @@ func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 }
 
 // CreateVolume creates an empty volume with new keys.
-func (c *Client) CreateVolume(ctx context.Context, name string) (err error) {
+func (c *Client) CreateVolume(ctx context.Context, name string) error {
+	return c.CreateVolumeWithFolding(ctx, name, naming.Exact)
+}
+
+// CreateVolumeWithFolding is CreateVolume for a volume that compares names by folding.
+func (c *Client) CreateVolumeWithFolding(ctx context.Context, name string, folding naming.Folding) (err error) {
 	defer wrapPathError(ctx, "create volume", name, &err)
-	return c.session.CreateVolume(ctx, name)
+	return c.session.CreateVolumeWithFolding(ctx, name, folding)
 }
 
 // Close ends the session.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -62,7 +63,8 @@ func (v *Volume) ReadFileAudit(ctx context.Context, filter FileAuditFilter) (res
 	if err != nil {
 		return nil, err
 	}
-	history, prefix := records, strings.TrimSuffix(path.Clean("/"+filter.Path), "/")+"/"
+	folding := v.GetNameFolding()
+	history, prefix := records, folding.Fold(strings.TrimSuffix(path.Clean("/"+filter.Path), "/")+"/")
 	if prefix != "/" && (filter.Member != "" || !filter.Since.IsZero()) { // The filter can exclude the rename of a selected path.
 		if history, _, err = v.tree.ReadFileAudit(ctx, "", time.Time{}); err != nil {
 			return nil, err
@@ -73,8 +75,10 @@ func (v *Volume) ReadFileAudit(ctx context.Context, filter FileAuditFilter) (res
 	if err != nil && (prefix != "/" || !errors.Is(err, errDamagedListing)) { // A writer that damages a name hides only paths.
 		return nil, err
 	}
-	isSelected := func(filePath string) bool { return prefix == "/" || strings.HasPrefix(filePath+"/", prefix) }
-	wasSelected := names.findFilesBelow(prefix, history)
+	isSelected := func(filePath string) bool {
+		return prefix == "/" || strings.HasPrefix(folding.Fold(filePath)+"/", prefix)
+	}
+	wasSelected := names.findFilesBelow(folding, prefix, history)
 	for _, record := range records {
 		described := newFileAuditRecord(record.Device, strings.ToLower(record.Action.String()), record.Time)
 		described.File, described.SnapshotID, described.SnapshotName = record.File, record.Snapshot, snapshotNames[record.Snapshot]
@@ -130,10 +134,10 @@ func (n *auditedNames) buildPath(entry directoryName) string {
 }
 
 // findFilesBelow returns the files at or below prefix, resolving each component by present entries and by the former ones in history.
-func (n *auditedNames) findFilesBelow(prefix string, history []namespace.FileAuditRecord) map[format.FileID]bool {
+func (n *auditedNames) findFilesBelow(folding naming.Folding, prefix string, history []namespace.FileAuditRecord) map[format.FileID]bool {
 	files, children := map[directoryName][]format.FileID{}, map[format.FileID][]format.FileID{}
 	addEntry := func(entry directoryName, file format.FileID) {
-		if entry.name != "" {
+		if entry.name = folding.Fold(entry.name); entry.name != "" {
 			files[entry], children[entry.parent] = append(files[entry], file), append(children[entry.parent], file)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/readlease"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -78,6 +79,7 @@ type volumeOperations interface {
 	GetFreeQuotaBlocks(ctx context.Context) (uint64, error)
 	ListSnapshots(ctx context.Context) ([]*wire.SnapshotInfo, error)
 	GetSnapshotID() uint64
+	GetNameFolding() naming.Folding
 	EnableSessionRecovery() (disable func())
 	EnableReadLeases(clock readlease.Clock)
 	EnableLeasePins(clock readlease.Clock)

@@ -159,7 +159,7 @@ func (l *uploadLink) tryLink(ctx context.Context) error {
 	}
 	target := l.target
 	link := func(conditional *client.Volume) error {
-		_, err := conditional.Link(ctx, l.id, target.parent, target.name, !l.request.NoReplace)
+		_, err := conditional.Link(ctx, l.id, target.parent, target.getStoredName(), !l.request.NoReplace)
 		return err
 	}
 	if l.expected != nil {

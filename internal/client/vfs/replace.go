@@ -22,7 +22,7 @@ func (v *Volume) ReplaceWithLink(ctx context.Context, oldPath, path string) (err
 	}
 	target, err := v.resolve(ctx, path, keepSymlink)
 	if err == nil {
-		_, err = v.tree.Link(ctx, source.info.ID, target.parent, target.name, true)
+		_, err = v.tree.Link(ctx, source.info.ID, target.parent, target.getStoredName(), true)
 	}
 	return err
 }
@@ -44,6 +44,6 @@ func (v *Volume) ReplaceWithSymlink(ctx context.Context, linkTarget, path string
 		return downgradeUnknownOutcome(err)
 	}
 	defer handle.Close()
-	_, err = v.tree.Link(ctx, info.ID, target.parent, target.name, true)
+	_, err = v.tree.Link(ctx, info.ID, target.parent, target.getStoredName(), true)
 	return err
 }

@@ -55,7 +55,7 @@ func (v *Volume) RestoreTrash(ctx context.Context, id uint64, destination string
 		if records, err = v.tree.ListTrash(ctx, 0, id); err != nil {
 			return result, err
 		}
-		descendants, result.SkippedCount = selectRemovedTree(top, records)
+		descendants, result.SkippedCount = v.selectRemovedTree(top, records)
 		descendants = skipJournals(descendants, nil, &result)
 	}
 	if destination == "" {
@@ -93,14 +93,17 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 	if err != nil {
 		return result, err
 	}
+	for index := range paths {
+		paths[index] = v.GetNameFolding().Fold(paths[index])
+	}
 	result.Path = "/" + strings.Join(target.resolvedNames, "/")
-	prefix, isSeen, isExcluded := strings.TrimSuffix(result.Path, "/")+"/", map[directoryName]bool{}, map[format.FileID]bool{}
+	prefix, isSeen, isExcluded := v.GetNameFolding().Fold(strings.TrimSuffix(result.Path, "/")+"/"), map[directoryName]bool{}, map[format.FileID]bool{}
 	if err := v.redirectToExistingDirectories(ctx, records, paths, prefix); err != nil {
 		return result, err
 	}
 	var selected []*namespace.TrashRecord
 	for index, record := range slices.Backward(records) {
-		if isLastRemoval(isSeen, record) && !isExcluded[record.Parent] && strings.HasPrefix(paths[index], prefix) && !record.Time.Before(since) {
+		if v.isLastRemoval(isSeen, record) && !isExcluded[record.Parent] && strings.HasPrefix(paths[index], prefix) && !record.Time.Before(since) {
 			selected = append(selected, record)
 		} else {
 			isExcluded[record.Info.ID] = true
@@ -136,19 +139,19 @@ func (v *Volume) redirectToExistingDirectories(ctx context.Context, records []*n
 }
 
 // isLastRemoval reports whether record is the last that has left its name unused. It must see the newest record first.
-func isLastRemoval(isSeen map[directoryName]bool, record *namespace.TrashRecord) bool {
-	name := directoryName{record.Parent, record.Name}
+func (v *Volume) isLastRemoval(isSeen map[directoryName]bool, record *namespace.TrashRecord) bool {
+	name := directoryName{record.Parent, v.GetNameFolding().Fold(record.Name)}
 	wasSeen := isSeen[name]
 	isSeen[name] = true
 	return !wasSeen && !record.WasReplaced
 }
 
 // selectRemovedTree returns the descendants of top that RestoreTrash restores, and the number of the other removed names.
-func selectRemovedTree(top *namespace.TrashRecord, records []*namespace.TrashRecord) (selected []*namespace.TrashRecord, skippedCount int) {
+func (v *Volume) selectRemovedTree(top *namespace.TrashRecord, records []*namespace.TrashRecord) (selected []*namespace.TrashRecord, skippedCount int) {
 	isInTree, isSeen := map[format.FileID]bool{top.Info.ID: true}, map[directoryName]bool{}
 	additionIndex, startTime, isEarlier := top.AdditionIndex, top.ServiceTime, false
 	for _, record := range slices.Backward(records) { // A directory is removed after its entries.
-		if !isInTree[record.Parent] || !isLastRemoval(isSeen, record) {
+		if !isInTree[record.Parent] || !v.isLastRemoval(isSeen, record) {
 			continue
 		}
 		isInTree[record.Info.ID] = record.Info.Mode.IsDir()

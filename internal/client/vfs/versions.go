@@ -134,7 +134,7 @@ func (v *Volume) addTrashVersions(ctx context.Context, filePath string, set *ver
 		return err
 	}
 	isCandidate := func(record *namespace.TrashRecord) bool {
-		return record.Info.Mode.IsRegular() && record.Name == path.Base(directPath)
+		return record.Info.Mode.IsRegular() && v.GetNameFolding().AreEqual(record.Name, path.Base(directPath))
 	}
 	if !slices.ContainsFunc(records, isCandidate) {
 		return nil
@@ -142,7 +142,7 @@ func (v *Volume) addTrashVersions(ctx context.Context, filePath string, set *ver
 	records = slices.DeleteFunc(records, func(record *namespace.TrashRecord) bool { return !isCandidate(record) && !record.Info.Mode.IsDir() })
 	paths, err := v.resolveTrashPaths(ctx, records)
 	for index := range paths {
-		if record := records[index]; isCandidate(record) && paths[index] == directPath {
+		if record := records[index]; isCandidate(record) && v.GetNameFolding().AreEqual(paths[index], directPath) {
 			set.addFile(record.Info).TrashID = record.ID
 		}
 	}

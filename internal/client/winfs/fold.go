@@ -2,6 +2,7 @@ package winfs
 
 // Servers find an entry by the hash of its exact name. So a name that is missing is searched in an index of its
 // directory's folded names. The index is valid at one generation of the directory, and follows the client's own changes.
+// A volume that ignores case needs it only for names with escaped characters.
 
 import (
 	"context"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -36,18 +38,13 @@ func escapeName(name string) string {
 	}, name)
 }
 
-// foldText removes the differences of case and Unicode normalization. It keeps the ideographs that NFC would replace with
-// another variant, and the letters whose upper case belongs to another letter, such as U+0131 (dotless i).
+// foldText removes the differences of case and Unicode normalization. The result is composed, so that a wildcard for one
+// character matches an accented letter.
 func foldText(text string) string {
-	if !norm.NFC.IsNormalString(text) {
+	if text = naming.Unicode15.Fold(text); !norm.NFC.IsNormalString(text) {
 		text, _, _ = transform.String(runes.If(runes.In(unicode.Ideographic), nil, norm.NFC), text) // NFC accepts any input.
 	}
-	return strings.Map(func(character rune) rune {
-		if upper := unicode.ToUpper(character); unicode.ToLower(upper) == character {
-			return upper
-		}
-		return character
-	}, text)
+	return text
 }
 
 // foldName returns the same string for all names that Windows takes for one.
@@ -62,8 +59,19 @@ type nameIndex struct {
 	names      map[string][]string
 }
 
-// useNameIndex calls use with exclusive access to the index of directory.
-func (v *volume) useNameIndex(ctx context.Context, directory format.FileID, use func(*nameIndex) error) error {
+// needsNameIndex reports whether a lookup of name can miss a stored name that folds like it.
+func (v *volume) needsNameIndex(name string) bool {
+	return v.inodes.GetNameFolding() == naming.Exact ||
+		strings.ContainsFunc(escapeName(name), func(character rune) bool {
+			return character >= 0xF000 && character < 0xF020+rune(len(reservedCharacters))
+		})
+}
+
+// useNameIndex calls use with exclusive access to the index of directory, or with an empty one if name needs none.
+func (v *volume) useNameIndex(ctx context.Context, directory format.FileID, name string, use func(*nameIndex) error) error {
+	if !v.needsNameIndex(name) {
+		return use(&nameIndex{names: map[string][]string{}})
+	}
 	index, ok := v.nameIndexes.Get(directory)
 	if !ok {
 		index = &nameIndex{turn: semaphore.NewWeighted(1), names: map[string][]string{}}
@@ -80,7 +88,10 @@ func (v *volume) useNameIndex(ctx context.Context, directory format.FileID, use 
 
 // findStoredName returns the first stored name of directory that folds like name, or "".
 func (v *volume) findStoredName(ctx context.Context, directory format.FileID, name string) (stored string, err error) {
-	err = v.useNameIndex(ctx, directory, func(index *nameIndex) error {
+	if !v.needsNameIndex(name) {
+		return "", nil
+	}
+	err = v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
 		info, err := v.inodes.Stat(ctx, directory)
 		if err != nil {
 			return err
@@ -119,7 +130,7 @@ func (index *nameIndex) addName(name string) {
 
 // addEntry calls change, which adds name to directory, unless this client has added another spelling since findStoredName.
 func (v *volume) addEntry(ctx context.Context, directory format.FileID, name string, change func() error) error {
-	return v.useNameIndex(ctx, directory, func(index *nameIndex) error {
+	return v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
 		if len(index.names[foldName(name)]) > 0 {
 			return ntstatus.ObjectNameCollision
 		}
@@ -135,7 +146,7 @@ func (v *volume) addEntry(ctx context.Context, directory format.FileID, name str
 // addRenamedEntry is addEntry for a rename or link, and fails with errNameChanged. It does not advance the index's
 // generation, so the next findStoredName lists the directory.
 func (v *volume) addRenamedEntry(ctx context.Context, entry link, change func() error) error {
-	return v.useNameIndex(ctx, entry.getParent(), func(index *nameIndex) error {
+	return v.useNameIndex(ctx, entry.getParent(), entry.getName(), func(index *nameIndex) error {
 		if len(index.names[foldName(entry.getName())]) > 0 {
 			return errNameChanged
 		}
@@ -149,7 +160,7 @@ func (v *volume) addRenamedEntry(ctx context.Context, entry link, change func() 
 
 // removeEntry calls change, which removes name from directory.
 func (v *volume) removeEntry(ctx context.Context, directory format.FileID, name string, change func() error) error {
-	return v.useNameIndex(ctx, directory, func(index *nameIndex) error {
+	return v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
 		err := change()
 		if folded := foldName(name); err == nil && index.generation != 0 {
 			index.generation++

@@ -1,12 +1,14 @@
 package winfs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -62,6 +64,7 @@ type link struct {
 	// names are as stored, and directories[i] has names[i].
 	names       []string
 	directories []format.FileID
+	folding     naming.Folding
 }
 
 func (l link) isRoot() bool             { return len(l.names) == 0 }
@@ -69,11 +72,11 @@ func (l link) getName() string          { return l.names[len(l.names)-1] }
 func (l link) getParent() format.FileID { return l.directories[len(l.directories)-1] }
 
 func (l link) isSameEntry(other link) bool {
-	return !l.isRoot() && !other.isRoot() && l.getParent() == other.getParent() && l.getName() == other.getName()
+	return !l.isRoot() && !other.isRoot() && l.getParent() == other.getParent() && l.folding.AreEqual(l.getName(), other.getName())
 }
 
 func (l link) replaceName(name string) link {
-	return link{append(slices.Clone(l.names[:len(l.names)-1]), name), l.directories}
+	return link{append(slices.Clone(l.names[:len(l.names)-1]), name), l.directories, l.folding}
 }
 
 // newCondition returns the condition that the entry names the file id.
@@ -108,11 +111,12 @@ func (v *volume) resolve(ctx context.Context, requested []string) (target locati
 
 // resolveFrom is resolve for at least one name below directory.
 func (v *volume) resolveFrom(ctx context.Context, directory format.FileID, requested []string) (target location, err error) {
-	target.names, target.directories = slices.Clone(requested), []format.FileID{directory}
+	target.link = link{slices.Clone(requested), []format.FileID{directory}, v.inodes.GetNameFolding()}
 	for {
 		infos, err := v.inodes.ResolveFrom(ctx, target.getParent(), target.names[len(target.directories)-1:])
 		for _, info := range infos {
-			if len(target.directories) == len(requested) {
+			index := len(target.directories) - 1
+			if target.names[index] = cmp.Or(info.StoredName, target.names[index]); len(target.directories) == len(requested) {
 				target.exists, target.info = true, info
 				return target, nil
 			}

@@ -20,11 +20,11 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 		return ntstatus.AccessDenied
 	}
 	rename := func(n *node, source link, target location, requested link) error {
-		switch {
-		case source.isSameEntry(requested):
-			return nil
-		case source.isSameEntry(target.link): // Only the spelling changes.
-			target.exists = false
+		if source.isSameEntry(target.link) {
+			if target.getName() == requested.getName() {
+				return nil
+			}
+			source, target.exists = target.link, false // Only the spelling changes.
 		}
 		return h.claimTarget(ctx, target, mayReplace, func(inodes *vfs.Inodes, conditions namespace.Ancestry) error {
 			destination, flags := requested, namespace.RenameNoReplace

@@ -48,7 +48,7 @@ func (e *exchange) serveLock() error {
 		return err
 	}
 	defer end()
-	added.root = e.path
+	added.root, added.folding = e.path, e.volume.GetNameFolding()
 	status, err := e.prepareLock(&added)
 	if err != nil {
 		return err

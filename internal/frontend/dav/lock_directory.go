@@ -30,7 +30,7 @@ func computeShortDigest(text string) shortDigest {
 	return shortDigest(digest[:])
 }
 
-// fileVersions maps the digests of paths to those of their ETags.
+// fileVersions maps the digests of folded paths to those of their ETags.
 type fileVersions map[shortDigest]shortDigest
 
 // decodeFileVersions returns nil only for nil.
@@ -77,12 +77,12 @@ func (v fileVersions) advanceHardLinks(previous, written fs.FileInfo) {
 
 // recordsPath reports whether name belongs in l.versions.
 func (l lock) recordsPath(name string) bool {
-	return l.versions != nil && (l.scope.contains(name) || l.hardLink == name)
+	return l.versions != nil && (l.containsSpelling(l.folding, name) || l.hasHardLink(name))
 }
 
 func (l lock) hasRecordedTag(name, tag string) bool {
 	digest := computeShortDigest(tag)
-	return l.versions[computeShortDigest(name)] == digest || l.hardLink == name && slices.Contains(slices.Collect(maps.Values(l.versions)), digest)
+	return l.versions[computeShortDigest(l.folding.Fold(name))] == digest || l.hasHardLink(name) && slices.Contains(slices.Collect(maps.Values(l.versions)), digest)
 }
 
 // visitTree calls visit for each entry of visited, whose root has the attributes root, until it returns an error.
@@ -129,7 +129,7 @@ func (e *exchange) loadFileVersions() (fileVersions, error) {
 	versions, files := fileVersions{}, map[string]fs.FileInfo{}
 	err := e.listRecordableFiles(e.path, files)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		versions.recordFile(name, files[name])
+		versions.recordFile(e.volume.GetNameFolding().Fold(name), files[name])
 	}
 	return versions, err
 }
@@ -148,9 +148,9 @@ func (e *exchange) checkDirectoryVersions() error {
 		}
 		for _, replaced := range e.replaced {
 			var err error
-			if l.scope.contains(replaced.root) || l.hardLink == replaced.root && e.request.Method == http.MethodPut {
+			if l.containsSpelling(l.folding, replaced.root) || l.hasHardLink(replaced.root) && e.request.Method == http.MethodPut {
 				err = e.checkRecordedFiles(l, replaced)
-			} else if replaced.contains(l.root) {
+			} else if replaced.containsSpelling(l.folding, l.root) {
 				err = e.checkRecordedFiles(l, l.scope)
 			}
 			if err != nil {
@@ -199,8 +199,8 @@ func (e *exchange) listMovedFiles(source fs.FileInfo) map[string]fs.FileInfo {
 // deleteFileVersions deletes the records of the e.replacedFiles in the tree at removed.
 func (e *exchange) deleteFileVersions(table lockTable, removed string) {
 	for name := range e.replacedFiles {
-		if (scope{removed, true}).contains(name) {
-			key := computeShortDigest(name)
+		if folding := e.volume.GetNameFolding(); (scope{removed, true}).containsSpelling(folding, name) {
+			key := computeShortDigest(folding.Fold(name))
 			for _, l := range table {
 				if !slices.Contains(e.outdatedTokens, l.token) {
 					delete(l.versions, key)

@@ -76,10 +76,11 @@ func (e *exchange) computeExpiry(timeout time.Duration) lockExpiry {
 	return lockExpiry{expiry: time.Now().Add(timeout), serviceExpiry: e.serviceTime + timeout}
 }
 
-// removeExpired returns the locks of table that have not expired at e.serviceTime, with their expiry by this server's clock.
+// removeExpired returns the locks of table that have not expired at e.serviceTime, with their expiry by this server's clock
+// and the volume's folding.
 func (e *exchange) removeExpired(table lockTable) lockTable {
 	for index, l := range table {
-		if l.serviceExpiry == 0 {
+		if table[index].folding = e.volume.GetNameFolding(); l.serviceExpiry == 0 {
 			continue
 		}
 		table[index].expiry = time.Now().Add(l.serviceExpiry - e.serviceTime)
@@ -130,8 +131,9 @@ func (e *exchange) updateLocks(update func(*lockTable) error) error {
 // removeLocksBelow ends the locks on the paths below name, which a mutation has removed, and with
 // includesName those on name itself.
 func (e *exchange) removeLocksBelow(name string, includesName bool) error {
+	folding := e.volume.GetNameFolding()
 	isPathRemoved := func(locked string) bool {
-		return scope{name, true}.contains(locked) && (includesName || locked != name)
+		return scope{name, true}.containsSpelling(folding, locked) && (includesName || !folding.AreEqual(locked, name))
 	}
 	isRemoved := func(l lock) bool { return isPathRemoved(l.root) || isPathRemoved(l.requestPath) }
 	if !slices.ContainsFunc(e.locks, isRemoved) && len(e.replacedFiles) == 0 {

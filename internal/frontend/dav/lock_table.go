@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/blindfs/blindfs/internal/client/naming"
 )
 
 // lock is a WebDAV write lock.
@@ -20,6 +22,8 @@ type lock struct {
 	tag string
 	// versions is nil unless the lock is on a directory and has depth infinity.
 	versions fileVersions
+	// folding is that of the volume. It is not stored.
+	folding naming.Folding
 	lockExpiry
 }
 
@@ -34,8 +38,12 @@ type lockExpiry struct {
 func (l lock) contains(name string) bool { return l.overlaps(scope{root: name}) }
 
 func (l lock) overlaps(s scope) bool {
-	return l.scope.overlaps(s) || s.contains(l.requestPath) || s.root == l.hardLink
+	s = s.fold(l.folding)
+	return l.fold(l.folding).overlaps(s) || s.contains(l.folding.Fold(l.requestPath)) || s.root == l.folding.Fold(l.hardLink)
 }
+
+func (l lock) hasRoot(name string) bool     { return l.folding.AreEqual(l.root, name) }
+func (l lock) hasHardLink(name string) bool { return l.folding.AreEqual(l.hardLink, name) }
 
 func (l lock) isExpired() bool { return time.Now().After(l.expiry) }
 

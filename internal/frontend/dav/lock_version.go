@@ -33,7 +33,7 @@ func (e *exchange) checkLockedVersions() error {
 		if l.hardLink != "" && e.request.Method == http.MethodPut {
 			name = l.hardLink
 		}
-		if l.tag == "" || !slices.Contains(e.listTokens(), l.token) || !slices.ContainsFunc(e.replaced, func(s scope) bool { return s.contains(name) }) {
+		if l.tag == "" || !slices.Contains(e.listTokens(), l.token) || !slices.ContainsFunc(e.replaced, func(s scope) bool { return s.containsSpelling(l.folding, name) }) {
 			continue
 		}
 		info, err := e.observeFile(name)
@@ -58,10 +58,10 @@ func (e *exchange) checkLockedVersions() error {
 func (l lock) isOutdated(files map[string]fs.FileInfo) bool {
 	for name, info := range files {
 		tag := formatFileTag(info)
-		if l.tag != "" && l.tag != tag && (l.root == name || l.hardLink == name) {
+		if l.tag != "" && l.tag != tag && (l.hasRoot(name) || l.hasHardLink(name)) {
 			return true
 		}
-		if _, isRecorded := l.versions[computeShortDigest(name)]; l.recordsPath(name) && (isRecorded || tag != "") && !l.hasRecordedTag(name, tag) {
+		if _, isRecorded := l.versions[computeShortDigest(l.folding.Fold(name))]; l.recordsPath(name) && (isRecorded || tag != "") && !l.hasRecordedTag(name, tag) {
 			return true
 		}
 	}
@@ -76,7 +76,7 @@ func (e *exchange) namesTag(tag string) bool {
 // listFileTokens returns the tokens of the locks that record the ETag of name, under that path or another hard link.
 func (e *exchange) listFileTokens(name string) (tokens []string) {
 	for _, l := range e.locks {
-		if l.root == name || l.hardLink == name && l.tag != "" || l.recordsPath(name) {
+		if l.hasRoot(name) || l.hasHardLink(name) && l.tag != "" || l.recordsPath(name) {
 			tokens = append(tokens, l.token)
 		}
 	}
@@ -101,7 +101,7 @@ func (e *exchange) recordLockedVersions(name string, written map[string]fs.FileI
 					l.versions.advanceHardLinks(e.observed[name], written[name])
 				}
 				for writtenPath, info := range written {
-					l.versions.recordFile(writtenPath, info)
+					l.versions.recordFile(l.folding.Fold(writtenPath), info)
 				}
 			}
 		}

@@ -178,8 +178,14 @@ func (e *exchange) serveCopyOrMove() error {
 	return nil
 }
 
+// isSpellingChange reports whether the request moves an entry to another spelling of its name. The parents of its
+// paths must be resolved.
+func (e *exchange) isSpellingChange() bool {
+	return e.request.Method == "MOVE" && path.Base(e.path) != path.Base(e.destination) && e.volume.GetNameFolding().AreEqual(e.path, e.destination)
+}
+
 func (e *exchange) moveResource(mayOverwrite bool) error {
-	if !mayOverwrite {
+	if !mayOverwrite && !e.isSpellingChange() {
 		if len(e.observed) == 0 {
 			return e.volume.RenameNoReplace(e.ctx, e.path, e.destination)
 		}
@@ -207,6 +213,9 @@ var errOverlap = newStatusError(http.StatusForbidden, "the source and Destinatio
 // prepareDestination refuses a destination that overlaps source, and removes one that cannot be
 // replaced atomically.
 func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (isVacant bool, err error) {
+	if e.isSpellingChange() {
+		return true, nil
+	}
 	// This lookup precedes the checks, so that only what they have covered is removed.
 	entry, err := e.volume.Lstat(e.ctx, e.destination)
 	if isVacant = isMissing(err); err != nil && !isVacant {
@@ -234,7 +243,10 @@ func (e *exchange) prepareDestination(source fs.FileInfo, mayOverwrite bool) (is
 		if e.isFromRclone() { // It always sends Overwrite: T, but means to replace only a file by a file.
 			return false, newStatusError(http.StatusConflict, "%q exists, and rclone may replace only a file by a file", e.destination)
 		}
-		maps.DeleteFunc(e.observed, func(name string, _ fs.FileInfo) bool { return scope{name, true}.overlaps(scope{e.destination, true}) })
+		folding := e.volume.GetNameFolding()
+		maps.DeleteFunc(e.observed, func(name string, _ fs.FileInfo) bool {
+			return scope{name, true}.fold(folding).overlaps(scope{e.destination, true}.fold(folding))
+		})
 		if err = e.volume.RemoveAllIfSame(e.ctx, e.destination, entry); err == nil {
 			err = e.removeLocksBelow(e.destination, false)
 		}

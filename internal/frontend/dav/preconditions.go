@@ -71,7 +71,7 @@ func (e *exchange) beginMutation() (end func(), err error) {
 	if e.request.Method != "PROPPATCH" {
 		e.replaced = changed
 	}
-	err = e.checkPreconditions()
+	err = cmp.Or(e.checkRcloneSpelling(), e.checkPreconditions())
 	for _, s := range changed {
 		err = cmp.Or(err, e.locks.checkTokens(s, e.listTokens()), e.checkMemberLocks(s))
 	}

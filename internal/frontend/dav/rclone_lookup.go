@@ -15,7 +15,10 @@ func (e *exchange) getLookupKey(name string) string { return fmt.Sprint(e.omitsC
 
 // trackRcloneLookup runs propfind, and records whether rclone has learned what is at e.path. The path of a listing ends in a slash.
 func (e *exchange) trackRcloneLookup(propfind func() error) error {
-	err := propfind()
+	err := e.checkRcloneSpelling()
+	if err == nil {
+		err = propfind()
+	}
 	if !e.isFromRclone() || strings.HasSuffix(e.request.URL.Path, "/") {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
@@ -22,6 +23,14 @@ func (s scope) contains(name string) bool {
 }
 
 func (s scope) overlaps(other scope) bool { return s.contains(other.root) || other.contains(s.root) }
+
+// fold returns the scope in which the folded paths of s lie.
+func (s scope) fold(folding naming.Folding) scope { return scope{folding.Fold(s.root), s.isRecursive} }
+
+// containsSpelling is contains for any spelling of name.
+func (s scope) containsSpelling(folding naming.Folding, name string) bool {
+	return s.fold(folding).contains(folding.Fold(name))
+}
 
 // listLockRanges returns byte-range locks that conflict with those of other scopes if the scopes overlap.
 // A path has one byte for itself and one for its subtree. A scope locks the byte for what it covers
@@ -60,17 +69,19 @@ func checkPathDepth(name string) error {
 // waitUntilExclusive returns once no mutation through any server of the volume overlaps scopes. None
 // starts until end is called, or until this server's session expires, which also fails its mutations.
 func (e *exchange) waitUntilExclusive(scopes ...scope) (end func(), err error) {
+	var folded []scope
 	for _, s := range scopes {
 		if err := checkPathDepth(s.root); err != nil {
 			return nil, err
 		}
+		folded = append(folded, s.fold(e.volume.GetNameFolding()))
 	}
 	root, err := e.volume.Open(e.ctx, "/")
 	if err != nil {
 		return nil, err
 	}
 	end = func() { _ = root.Close() } // A release that times out continues in the background.
-	if err := root.LockRanges(listLockRanges(scopes)...); err != nil {
+	if err := root.LockRanges(listLockRanges(folded)...); err != nil {
 		end()
 		return nil, err
 	}

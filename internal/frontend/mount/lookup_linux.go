@@ -80,6 +80,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		key := entryKey{parent.id, name}
 		info, err := f.lookUpEntry(ctx, parent, name)
+		if err == nil && f.isNewSpelling(header.Pid, key) {
+			err = errcode.NotFound
+		}
 		if errors.Is(err, errcode.NotFound) {
 			f.nodes.removeName(key)
 		}

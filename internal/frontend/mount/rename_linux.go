@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -78,6 +79,30 @@ type lookupResult struct {
 	changeIndex uint64
 }
 
+// findOtherSpelling returns the name of the thread's previous lookup, if that is another spelling of key.
+func (f *fileSystem) findOtherSpelling(pair lookupPair, key entryKey) (name string, isFound bool) {
+	previous := pair.last.key
+	if previous == key {
+		previous = pair.previous.key
+	}
+	return previous.name, previous.parent == key.parent && previous.name != key.name && f.volume.GetNameFolding().AreEqual(previous.name, key.name)
+}
+
+// isNewSpelling reports whether key is the target of a traced rename that changes only the spelling. The kernel must take
+// it for missing, or it would answer that rename itself. If that is uncertain, the lookup gets an alias.
+func (f *fileSystem) isNewSpelling(threadID uint32, key entryKey) bool {
+	if f.volume.GetNameFolding() == naming.Exact {
+		return false
+	}
+	pair, _ := f.lookups.Peek(threadID)
+	oldName, isFound := f.findOtherSpelling(pair, key)
+	if !isFound {
+		return false
+	}
+	call, isTraced := caller.ReadPathCall(threadID)
+	return isTraced && call.IsRename(oldName, key.name) && !call.HasDirectory(key.name)
+}
+
 // recordLookup records that a thread has found info under key. It reports whether that may be the target
 // of a rename whose source is a former name of the same inode. The kernel would answer RENAME_NOREPLACE with EEXIST
 // even for an alias, so errStaleName makes it repeat that call.
@@ -92,11 +117,15 @@ func (f *fileSystem) recordLookup(ctx context.Context, threadID uint32, key entr
 		f.lookups.Add(threadID, pair)
 	}
 
-	hasMoved := pair.previous.file == info.ID && mayHaveLostName(info, pair.previous.changeIndex)
+	_, isOtherSpelling := f.findOtherSpelling(pair, key)
+	hasMoved := pair.previous.file == info.ID && (isOtherSpelling || mayHaveLostName(info, pair.previous.changeIndex))
 	if !hasMoved {
 		return false, nil
 	}
 	call, isTraced := caller.ReadPathCall(threadID)
+	if isTraced && isOtherSpelling {
+		return call.IsRename(pair.previous.key.name, key.name), nil
+	}
 	// The kernel repeats any other call too, and its retry needs no alias. No call with the number 0 has a path.
 	isUnknown := call.Number == 0 || call.Number == unix.SYS_IO_URING_ENTER
 	if isUnknown || isTraced && call.IsExclusiveRename(pair.previous.key.name, key.name) {

@@ -2,12 +2,16 @@ package transfer
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/blindfs/blindfs/internal/client/naming"
+	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
 // aliasDetector finds names that a local directory would take for the same entry, because its file
@@ -19,7 +23,9 @@ type aliasDetector struct {
 }
 
 // foldName is equal for the names that some file system takes for one.
-func foldName(name string) string { return cases.Fold().String(norm.NFD.String(strings.ToUpper(name))) }
+func foldName(name string) string {
+	return cases.Fold().String(norm.NFD.String(strings.ToUpper(naming.Unicode15.Fold(name))))
+}
 
 // checkName fails if name cannot be created beside the names of earlier calls.
 func (d *aliasDetector) checkName(name string) error {
@@ -45,4 +51,19 @@ func (d *aliasDetector) checkName(name string) error {
 		return fmt.Errorf("the local file system takes name %q for %q", name, first)
 	}
 	return nil
+}
+
+// findCollisions covers the entries of directory that are copied to a volume.
+func (c *copier) findCollisions(directory item, entries []fs.DirEntry) naming.Collisions {
+	volume, isVolume := c.destination.(*vfs.Volume)
+	if !isVolume || volume.GetNameFolding() == naming.Exact {
+		return naming.NewCollisions(naming.Exact)
+	}
+	collisions := naming.NewCollisions(volume.GetNameFolding())
+	for _, entry := range entries {
+		if !c.isExcluded(directory.getChild(entry.Name()).source, entry.IsDir()) {
+			collisions.AddName(entry.Name())
+		}
+	}
+	return collisions
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,13 +107,13 @@ func (c *copier) copyDirectory(ctx context.Context, directory item, stat statFun
 	if err != nil {
 		return err
 	}
-	checkName := c.newNameCheck(directory.destination)
+	checkName, collisions := c.newNameCheck(directory.destination), c.findCollisions(directory, entries)
 	for _, entry := range entries {
 		child := directory.getChild(entry.Name())
 		if child.listedCopy = copies[entry.Name()]; c.isExcluded(child.source, entry.IsDir()) {
 			continue
 		}
-		if err = checkName(entry.Name()); err != nil {
+		if err = cmp.Or(checkName(entry.Name()), collisions.CheckName(entry.Name())); err != nil {
 			err = fmt.Errorf("skipped %s: %w", child.source, err)
 		} else if child.info, err = entry.Info(); err == nil {
 			err = c.copyEntry(ctx, child)

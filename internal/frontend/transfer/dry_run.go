@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -84,6 +85,7 @@ func (c *copier) compareChildren(ctx context.Context, directory item, existing f
 	if existing != nil {
 		stat = c.destination.Lstat
 	}
+	collisions := c.findCollisions(directory, entries)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		entry := entries[index]
 		child := directory.getChild(entry.Name())
@@ -91,7 +93,9 @@ func (c *copier) compareChildren(ctx context.Context, directory item, existing f
 			continue
 		}
 		compare := func() error { return c.compareEntry(ctx, child, stat) }
-		if child.info, err = entry.Info(); err == nil && child.info.IsDir() {
+		if err = collisions.CheckName(entry.Name()); err != nil {
+			err = fmt.Errorf("skipped %s: %w", child.source, err)
+		} else if child.info, err = entry.Info(); err == nil && child.info.IsDir() {
 			err = c.startSubdirectory(ctx, compare)
 		} else if err == nil {
 			err = c.startTask(ctx, getWeight(child), compare)

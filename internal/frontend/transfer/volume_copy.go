@@ -31,7 +31,7 @@ func Move(ctx context.Context, source *vfs.Volume, sourcePath string, destinatio
 	})
 	c.isMove = true
 	if err := c.run(ctx, sourcePath, destinationPath); err != nil {
-		return fmt.Errorf("%w\nnothing was removed from %s", err, sourcePath)
+		return errors.Join(err, fmt.Errorf("nothing was removed from %s", sourcePath))
 	}
 	return c.removeSources(ctx)
 }

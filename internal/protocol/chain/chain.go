@@ -72,12 +72,26 @@ func HashMembers(approvals [][]byte) []byte {
 	return hash.Sum(nil)
 }
 
+// NameFoldingVersion is the version of a first record with name_folding. It keeps a release that would ignore that
+// field from opening the volume.
+const NameFoldingVersion = 1<<16 | format.Version
+
+// HasNameFolding reports whether the first of signed records has NameFoldingVersion.
+func HasNameFolding(records [][]byte) bool {
+	if len(records) == 0 {
+		return false
+	}
+	record, _ := DecodeRecord(records[0])
+	return record.GetVersion() == NameFoldingVersion
+}
+
 // DecodeRecord decodes a keyring record without verifying its signature. The result aliases signed.
 func DecodeRecord(signed []byte) (*wire.KeyringRecord, error) {
 	record := new(wire.KeyringRecord)
 	switch err := record.UnmarshalVTUnsafe(getBody(signed)); {
 	case err != nil || record.Version == 0:
 		return nil, errcode.New(errcode.Corrupt, "keyring record of %d bytes is malformed", len(signed))
+	case record.Version == NameFoldingVersion && record.Epoch == 1:
 	case record.Version != format.Version:
 		return nil, errcode.New(errcode.UnsupportedVersion, "keyring record has version %d, expected %d", record.Version, format.Version)
 	}

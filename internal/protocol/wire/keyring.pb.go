@@ -115,7 +115,10 @@ type KeyringRecord struct {
 	GroupPublicKey  []byte `protobuf:"bytes,19,opt,name=group_public_key,json=groupPublicKey,proto3" json:"group_public_key,omitempty"`
 	GroupRenewalKey []byte `protobuf:"bytes,20,opt,name=group_renewal_key,json=groupRenewalKey,proto3" json:"group_renewal_key,omitempty"`
 	// Unless it is 0, the signer has accepted that the promotion of a standby in this site epoch may have lost later records.
-	SiteEpoch     uint32 `protobuf:"varint,30,opt,name=site_epoch,json=siteEpoch,proto3" json:"site_epoch,omitempty"`
+	SiteEpoch uint32 `protobuf:"varint,30,opt,name=site_epoch,json=siteEpoch,proto3" json:"site_epoch,omitempty"`
+	// Only in the first record: the naming.Folding that precedes the hash of a name. Unless it is 0, the record has
+	// chain.NameFoldingVersion, which earlier releases refuse.
+	NameFolding   uint32 `protobuf:"varint,38,opt,name=name_folding,json=nameFolding,proto3" json:"name_folding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +296,13 @@ func (x *KeyringRecord) GetGroupRenewalKey() []byte {
 func (x *KeyringRecord) GetSiteEpoch() uint32 {
 	if x != nil {
 		return x.SiteEpoch
+	}
+	return 0
+}
+
+func (x *KeyringRecord) GetNameFolding() uint32 {
+	if x != nil {
+		return x.NameFolding
 	}
 	return 0
 }
@@ -719,7 +729,7 @@ var File_keyring_proto protoreflect.FileDescriptor
 
 const file_keyring_proto_rawDesc = "" +
 	"\n" +
-	"\rkeyring.proto\x12\ablindfs\"\xa7\x06\n" +
+	"\rkeyring.proto\x12\ablindfs\"\xca\x06\n" +
 	"\rKeyringRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1b\n" +
@@ -748,7 +758,8 @@ const file_keyring_proto_rawDesc = "" +
 	"\x10group_public_key\x18\x13 \x01(\fR\x0egroupPublicKey\x12*\n" +
 	"\x11group_renewal_key\x18\x14 \x01(\fR\x0fgroupRenewalKey\x12\x1d\n" +
 	"\n" +
-	"site_epoch\x18\x1e \x01(\rR\tsiteEpoch\"R\n" +
+	"site_epoch\x18\x1e \x01(\rR\tsiteEpoch\x12!\n" +
+	"\fname_folding\x18& \x01(\rR\vnameFolding\"R\n" +
 	"\tGroupHead\x12\x1b\n" +
 	"\tgroup_key\x18\x01 \x01(\fR\bgroupKey\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +

@@ -50,6 +50,13 @@ func (m *KeyringRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameFolding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameFolding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SiteEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteEpoch))
 		i--
@@ -657,6 +664,9 @@ func (m *KeyringRecord) SizeVT() (n int) {
 	}
 	if m.SiteEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteEpoch))
+	}
+	if m.NameFolding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameFolding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1396,6 +1406,25 @@ func (m *KeyringRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SiteEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameFolding", wireType)
+			}
+			m.NameFolding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameFolding |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2673,10 +2673,12 @@ type ChangeNamespaceRequest_Rename struct {
 	Destination      *EntryKey              `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	DestinationValue *EntryValue            `protobuf:"bytes,3,opt,name=destination_value,json=destinationValue,proto3" json:"destination_value,omitempty"`
 	// Set for an exchange.
-	SourceValue   *EntryValue `protobuf:"bytes,4,opt,name=source_value,json=sourceValue,proto3" json:"source_value,omitempty"`
-	NoReplace     bool        `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceValue *EntryValue `protobuf:"bytes,4,opt,name=source_value,json=sourceValue,proto3" json:"source_value,omitempty"`
+	NoReplace   bool        `protobuf:"varint,5,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	// source and destination are one entry, which gets the sealed name of destination_value. It needs feature level 3.
+	ChangesSpelling bool `protobuf:"varint,6,opt,name=changes_spelling,json=changesSpelling,proto3" json:"changes_spelling,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
@@ -2744,11 +2746,20 @@ func (x *ChangeNamespaceRequest_Rename) GetNoReplace() bool {
 	return false
 }
 
+func (x *ChangeNamespaceRequest_Rename) GetChangesSpelling() bool {
+	if x != nil {
+		return x.ChangesSpelling
+	}
+	return false
+}
+
 // ResealName replaces the sealed name of an entry. It does nothing unless the child is the same.
 type ChangeNamespaceRequest_ResealName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// If set, the change also does nothing unless the entry has this sealed name. It needs feature level 3.
+	PreviousSealedName []byte `protobuf:"bytes,3,opt,name=previous_sealed_name,json=previousSealedName,proto3" json:"previous_sealed_name,omitempty"`
 	// If not 0, the name is that of this trash record. It needs feature level 3 and the administrator role.
 	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2795,6 +2806,13 @@ func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
 func (x *ChangeNamespaceRequest_ResealName) GetValue() *EntryValue {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *ChangeNamespaceRequest_ResealName) GetPreviousSealedName() []byte {
+	if x != nil {
+		return x.PreviousSealedName
 	}
 	return nil
 }
@@ -3241,7 +3259,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x98\x0e\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xf6\x0e\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -3278,18 +3296,20 @@ const file_namespace_proto_rawDesc = "" +
 	"\btrash_id\x18P \x01(\x04R\atrashId\x1aK\n" +
 	"\x06Remove\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x1a\x81\x02\n" +
+	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x1a\xac\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x06source\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x06source\x123\n" +
 	"\vdestination\x18\x02 \x01(\v2\x11.blindfs.EntryKeyR\vdestination\x12@\n" +
 	"\x11destination_value\x18\x03 \x01(\v2\x13.blindfs.EntryValueR\x10destinationValue\x126\n" +
 	"\fsource_value\x18\x04 \x01(\v2\x13.blindfs.EntryValueR\vsourceValue\x12\x1d\n" +
 	"\n" +
-	"no_replace\x18\x05 \x01(\bR\tnoReplace\x1aw\n" +
+	"no_replace\x18\x05 \x01(\bR\tnoReplace\x12)\n" +
+	"\x10changes_spelling\x18\x06 \x01(\bR\x0fchangesSpelling\x1a\xa9\x01\n" +
 	"\n" +
 	"ResealName\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x120\n" +
+	"\x14previous_sealed_name\x18\x03 \x01(\fR\x12previousSealedName\x12\x19\n" +
 	"\btrash_id\x18P \x01(\x04R\atrashId\x1a\xb2\x01\n" +
 	"\rSetAttributes\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12-\n" +

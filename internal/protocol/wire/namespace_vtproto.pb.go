@@ -1288,6 +1288,16 @@ func (m *ChangeNamespaceRequest_Rename) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangesSpelling {
+		i--
+		if m.ChangesSpelling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NoReplace {
 		i--
 		if m.NoReplace {
@@ -1377,6 +1387,13 @@ func (m *ChangeNamespaceRequest_ResealName) MarshalToSizedBufferVT(dAtA []byte) 
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.PreviousSealedName) > 0 {
+		i -= len(m.PreviousSealedName)
+		copy(dAtA[i:], m.PreviousSealedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousSealedName)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Value != nil {
 		size, err := m.Value.MarshalToSizedBufferVT(dAtA[:i])
@@ -3372,6 +3389,9 @@ func (m *ChangeNamespaceRequest_Rename) SizeVT() (n int) {
 	if m.NoReplace {
 		n += 2
 	}
+	if m.ChangesSpelling {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3388,6 +3408,10 @@ func (m *ChangeNamespaceRequest_ResealName) SizeVT() (n int) {
 	}
 	if m.Value != nil {
 		l = m.Value.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PreviousSealedName)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TrashId != 0 {
@@ -7261,6 +7285,26 @@ func (m *ChangeNamespaceRequest_Rename) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoReplace = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesSpelling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangesSpelling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7383,6 +7427,37 @@ func (m *ChangeNamespaceRequest_ResealName) UnmarshalVTUnsafe(dAtA []byte) error
 			if err := m.Value.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSealedName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousSealedName = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {

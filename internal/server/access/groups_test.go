@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/member"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -325,7 +326,7 @@ func TestOnlyCurrentPeopleOfAllowedGroupCreateVolumes(t *testing.T) {
 
 		group, err := f.bob.OpenKeyring(ctx, chain.GroupPrefix+groupName)
 		require.NoError(f, err)
-		volume, err := group.CreateAsMember("late", keyring.NewDevice("bob", wire.Role_ADMIN, f.bob.Config().Identity), f.bob.Config().Trust)
+		volume, err := group.CreateAsMember("late", naming.Exact, keyring.NewDevice("bob", wire.Role_ADMIN, f.bob.Config().Identity), f.bob.Config().Trust)
 		require.NoError(f, err)
 		require.NoError(f, f.administrator.RemoveFromGroup(ctx, groupName, []string{"bob"}))
 		require.ErrorIs(f, f.bob.StoreNewVolume(ctx, volume), errcode.PermissionDenied)

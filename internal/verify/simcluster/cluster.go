@@ -20,6 +20,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta"
@@ -48,6 +49,8 @@ type Options struct {
 	// IsAtFeatureLevel2 keeps the cluster at that level, as during a rolling upgrade, and fails the test for each method
 	// and field in a client's request that the release of that level would refuse.
 	IsAtFeatureLevel2 bool
+	// IgnoresCase creates the volume with naming.Unicode15, once the cluster has its feature level.
+	IgnoresCase bool
 	// Observe, if set, sees every request that a server receives. It is called concurrently.
 	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
 	// Primary makes the cluster an empty one of the same organization, on the same network. Its servers' names start with "standby-".
@@ -106,7 +109,10 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.AddStorage()
 	}
 	administrator := c.Dial(c.namePrefix+"administrator", nil)
-	if options.Primary == nil {
+	if options.IgnoresCase {
+		time.Sleep(10 * time.Second)
+		require.NoError(t, administrator.CreateVolumeWithFolding(t.Context(), VolumeName, naming.Unicode15))
+	} else if options.Primary == nil {
 		require.NoError(t, administrator.CreateVolume(t.Context(), VolumeName))
 	}
 	c.ID = administrator.Meta().GetCachedCluster().Placement.ClusterId

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,5 +67,18 @@ func readPath(threadID uint32, address uintptr) (path string, ok bool) {
 
 // IsExclusiveRename reports whether c has RENAME_NOREPLACE, and paths that end in oldName and newName.
 func (c PathCall) IsExclusiveRename(oldName, newName string) bool {
-	return c.Number == unix.SYS_RENAMEAT2 && c.Arguments[4]&unix.RENAME_NOREPLACE != 0 && path.Base(c.paths[0]) == oldName && path.Base(c.paths[1]) == newName
+	return c.Number == unix.SYS_RENAMEAT2 && c.Arguments[4]&unix.RENAME_NOREPLACE != 0 && c.IsRename(oldName, newName)
+}
+
+// IsRename reports whether c is a rename, other than an exchange, with paths that end in oldName and newName.
+func (c PathCall) IsRename(oldName, newName string) bool {
+	isMove := c.Number == unix.SYS_RENAMEAT2 && c.Arguments[4]&unix.RENAME_EXCHANGE == 0 || isArchitectureRename(c.Number)
+	return isMove && path.Base(c.paths[0]) == oldName && path.Base(c.paths[1]) == newName
+}
+
+// HasDirectory reports whether a path of c has name before its last component.
+func (c PathCall) HasDirectory(name string) bool {
+	return slices.ContainsFunc(c.paths[:], func(argument string) bool {
+		return strings.Contains("/"+strings.TrimRight(argument, "/"), "/"+name+"/")
+	})
 }

@@ -15,3 +15,6 @@ func getArchitecturePathArguments(number uint64) []int {
 
 // IsArchitectureAccess reports whether a call is access(2), which not every architecture has.
 func IsArchitectureAccess(uint64) bool { return false }
+
+// isArchitectureRename reports whether a call is rename(2) or renameat(2), which not every architecture has.
+func isArchitectureRename(number uint64) bool { return number == unix.SYS_RENAMEAT }

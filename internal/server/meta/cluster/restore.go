@@ -43,7 +43,8 @@ func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
 func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.RestoreRequest) (*wire.RestoreResponse, error) {
 	request.Caller, request.SuspendMembers, request.RetireKey = peer.Name, request.Publish != nil, request.Publish != nil || request.Confirm
 	staged, _ := parseMembers(request.Id.GetVolume(), request.Stage.GetVolume().GetMembers())
-	if published := request.Publish.GetVolume(); slices.ContainsFunc(staged, device.needsFeatureLevel3) || chain.IsGroupName(published.GetName()) || len(published.GetDeniedNames()) > 0 {
+	stagesLevel3 := slices.ContainsFunc(staged, device.needsFeatureLevel3) || chain.HasNameFolding(request.Stage.GetVolume().GetKeyring())
+	if published := request.Publish.GetVolume(); stagesLevel3 || chain.IsGroupName(published.GetName()) || len(published.GetDeniedNames()) > 0 {
 		if err := s.requireLevelEverywhere(ctx); err != nil {
 			return nil, err
 		}

@@ -194,7 +194,7 @@ func (s *service) handleCreateVolume(ctx context.Context, origin *rpc.Mutation, 
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
-	if devices, _ := parseMembers(volume.Id, volume.Members); chain.IsGroupName(volume.Name) || slices.ContainsFunc(devices, device.needsFeatureLevel3) {
+	if devices, _ := parseMembers(volume.Id, volume.Members); chain.IsGroupName(volume.Name) || chain.HasNameFolding(volume.Keyring) || slices.ContainsFunc(devices, device.needsFeatureLevel3) {
 		if err := s.requireLevelEverywhere(ctx); err != nil {
 			return nil, err
 		}

@@ -133,6 +133,8 @@ func (t treeWriter) renameEntry(rename *wire.ChangeNamespaceRequest_Rename) erro
 		return err
 	case !bytes.Equal(source.File, rename.DestinationValue.Child), exchange && !bytes.Equal(destination.GetFile(), rename.SourceValue.Child):
 		return errcode.New(errcode.Conflict, "an entry of the rename has changed since its lookup")
+	case rename.ChangesSpelling:
+		return t.changeSpelling(rename, source)
 	case destination != nil && rename.NoReplace:
 		return newExistsError(rename.Destination)
 	case bytes.Equal(source.File, destination.GetFile()):
@@ -155,6 +157,18 @@ func (t treeWriter) renameEntry(rename *wire.ChangeNamespaceRequest_Rename) erro
 	}
 	t.setEntry(rename.Destination, rename.DestinationValue)
 	t.setEntry(rename.Source, rename.SourceValue)
+	return nil
+}
+
+// changeSpelling applies a rename between two names with the same hash. child is that of the source.
+func (t treeWriter) changeSpelling(rename *wire.ChangeNamespaceRequest_Rename, child *wire.InodeView) error {
+	key := t.encodeEntryKey(rename.Source)
+	if rename.SourceValue != nil || !bytes.Equal(key, t.encodeEntryKey(rename.Destination)) {
+		return errcode.New(errcode.InvalidArgument, "rename has changes_spelling, but is an exchange or names two entries")
+	}
+	t.tx.Set(key, wire.MustMarshal(&wire.EntryValue{Child: child.File, SealedName: rename.DestinationValue.SealedName}))
+	t.storeChangedInode(format.FileID(child.File), child.Inode)
+	t.storeChangedDirectory(format.FileID(rename.Source.Parent), t.findInode(format.FileID(rename.Source.Parent)))
 	return nil
 }
 

@@ -93,7 +93,7 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
 		}
 	}
-	if request.GetCreate().GetIsHeld() {
+	if request.GetCreate().GetIsHeld() || request.GetRename().GetChangesSpelling() || len(request.GetResealName().GetPreviousSealedName()) > 0 {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
 			return nil, err
 		}

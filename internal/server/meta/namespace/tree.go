@@ -73,7 +73,12 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 		// Only the known fields are stored, so the size limits hold.
 		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
 	}
-	parent.Generation = max(parent.Generation+1, parent.GenerationBase+format.GetRecoveryBase(t.entry.GetRecoveryNumber()))
-	parent.ModifyTimeNs = t.entry.Time.UnixNano()
-	t.storeChangedInode(parentID, parent)
+	t.storeChangedDirectory(parentID, parent)
+}
+
+// storeChangedDirectory follows a change of the entries of directory.
+func (t treeWriter) storeChangedDirectory(id format.FileID, directory *wire.Inode) {
+	directory.Generation = max(directory.Generation+1, directory.GenerationBase+format.GetRecoveryBase(t.entry.GetRecoveryNumber()))
+	directory.ModifyTimeNs = t.entry.Time.UnixNano()
+	t.storeChangedInode(id, directory)
 }

@@ -61,7 +61,8 @@ func validateChange(request *wire.ChangeNamespaceRequest) error {
 	case request.GetLink() != nil:
 		return cmp.Or(validateEntryKey(request.GetLink().Key), validateEntryValue(request.GetLink().Value))
 	case request.GetResealName() != nil:
-		return cmp.Or(validateEntryKey(request.GetResealName().Key), validateEntryValue(request.GetResealName().Value))
+		reseal := request.GetResealName()
+		return cmp.Or(validateEntryKey(reseal.Key), validateEntryValue(reseal.Value), validateSize("previous sealed name", reseal.PreviousSealedName, 0, maxSealedNameSize))
 	case request.GetRemove() != nil:
 		return validateEntryKey(request.GetRemove().Key)
 	case request.GetRename() != nil:

@@ -70,7 +70,8 @@ func (s *service) listInodes(ctx context.Context, _ rpc.Peer, request *wire.List
 // resealName changes no time or generation, because the directory's plaintext stays the same.
 func (t treeWriter) resealName(reseal *wire.ChangeNamespaceRequest_ResealName) {
 	key := t.encodeEntryKey(reseal.Key)
-	if entry := wire.DecodeStored[wire.EntryValue](t.tx.Get(key)); bytes.Equal(entry.GetChild(), reseal.Value.Child) {
+	entry := wire.DecodeStored[wire.EntryValue](t.tx.Get(key))
+	if bytes.Equal(entry.GetChild(), reseal.Value.Child) && (len(reseal.PreviousSealedName) == 0 || bytes.Equal(entry.SealedName, reseal.PreviousSealedName)) {
 		t.tx.Set(key, wire.MustMarshal(&wire.EntryValue{Child: entry.Child, SealedName: reseal.Value.SealedName}))
 	}
 }
