@@ -925,6 +925,8 @@ type CommitRequest struct {
 	// Set only by the shard's leader, from feature level 2 on. The commit fails if the shard already references one
 	// of its blocks under the same write ID.
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
+	// Set only by the shard's leader, from feature level 3 on. It sets FileRecord.lists_fingerprints of a pinned file.
+	ListFingerprints bool `protobuf:"varint,58,opt,name=list_fingerprints,json=listFingerprints,proto3" json:"list_fingerprints,omitempty"`
 	// If not 0, the commit fails if a recovery has lost this plaintext generation. It needs feature level 2.
 	RequiredGeneration uint64 `protobuf:"varint,75,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
 	// Changes by the session of `operation` may follow expected_generation. It needs feature level 3.
@@ -1103,6 +1105,13 @@ func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
 func (x *CommitRequest) GetRefuseReusedWriteIds() bool {
 	if x != nil {
 		return x.RefuseReusedWriteIds
+	}
+	return false
+}
+
+func (x *CommitRequest) GetListFingerprints() bool {
+	if x != nil {
+		return x.ListFingerprints
 	}
 	return false
 }
@@ -2205,7 +2214,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xe5\a\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x92\b\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2229,7 +2238,8 @@ const file_file_proto_rawDesc = "" +
 	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
-	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12/\n" +
+	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12+\n" +
+	"\x11list_fingerprints\x18: \x01(\bR\x10listFingerprints\x12/\n" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +

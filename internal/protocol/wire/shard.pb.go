@@ -44,6 +44,9 @@ type FileRecord struct {
 	// If not 0, the retained extents that left the map at this generation or later are indexed by write ID. Only a
 	// commit with refuse_reused_write_ids sets it.
 	FirstIndexedGeneration uint64 `protobuf:"varint,57,opt,name=first_indexed_generation,json=firstIndexedGeneration,proto3" json:"first_indexed_generation,omitempty"`
+	// From feature level 3 on: newly retained extents get fingerprints, and how many of the retained ones have one.
+	ListsFingerprints bool   `protobuf:"varint,58,opt,name=lists_fingerprints,json=listsFingerprints,proto3" json:"lists_fingerprints,omitempty"`
+	FingerprintCount  uint64 `protobuf:"varint,59,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
 	// The generations that commits have skipped after recoveries.
 	SkippedGenerations []*GenerationRange `protobuf:"bytes,71,rep,name=skipped_generations,json=skippedGenerations,proto3" json:"skipped_generations,omitempty"`
 	// The number of blocks that RestoreWindowRequest.count_blocks has counted.
@@ -159,6 +162,20 @@ func (x *FileRecord) GetFreezeCount() uint64 {
 func (x *FileRecord) GetFirstIndexedGeneration() uint64 {
 	if x != nil {
 		return x.FirstIndexedGeneration
+	}
+	return 0
+}
+
+func (x *FileRecord) GetListsFingerprints() bool {
+	if x != nil {
+		return x.ListsFingerprints
+	}
+	return false
+}
+
+func (x *FileRecord) GetFingerprintCount() uint64 {
+	if x != nil {
+		return x.FingerprintCount
 	}
 	return 0
 }
@@ -974,7 +991,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xef\x05\n" +
+	"file.proto\"\xcb\x06\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -987,7 +1004,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06frozen\x18\x0f \x01(\bR\x06frozen\x12'\n" +
 	"\x0frecovery_number\x18F \x01(\rR\x0erecoveryNumber\x12!\n" +
 	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\x128\n" +
-	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\x12I\n" +
+	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\x12-\n" +
+	"\x12lists_fingerprints\x18: \x01(\bR\x11listsFingerprints\x12+\n" +
+	"\x11fingerprint_count\x18; \x01(\x04R\x10fingerprintCount\x12I\n" +
 	"\x13skipped_generations\x18G \x03(\v2\x18.blindfs.GenerationRangeR\x12skippedGenerations\x120\n" +
 	"\x14restored_block_count\x18H \x01(\x04R\x12restoredBlockCount\x12\x1e\n" +
 	"\n" +

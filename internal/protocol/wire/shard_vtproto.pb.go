@@ -126,6 +126,25 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.FingerprintCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FingerprintCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.ListsFingerprints {
+		i--
+		if m.ListsFingerprints {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FirstIndexedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndexedGeneration))
 		i--
@@ -933,6 +952,12 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.FirstIndexedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstIndexedGeneration))
 	}
+	if m.ListsFingerprints {
+		n += 3
+	}
+	if m.FingerprintCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FingerprintCount))
+	}
 	if m.RecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
@@ -1476,6 +1501,45 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstIndexedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsFingerprints", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsFingerprints = bool(v != 0)
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintCount", wireType)
+			}
+			m.FingerprintCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FingerprintCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -127,6 +127,7 @@ func (c *pendingCommit) propose(canWait bool) {
 	s := c.server
 	c.request.RefuseReusedWriteIds = true
 	c.request.RecordWriter = s.features.HasLevelWithoutWaiting(format.FeatureLevel3)
+	c.request.ListFingerprints = c.request.RecordWriter
 	c.accessVersion = s.gate.GetVersion()
 	switch command, err := c.encodeCommand(canWait); {
 	case errors.Is(err, kv.ErrWouldBlock):

@@ -190,6 +190,7 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 	if e.isIndexed(died) {
 		e.batch.tx.Set(e.makeIndexKey(removed, died), removed.appendTo(nil))
 	}
+	e.addFingerprint(removed)
 	e.record.RetainedCount++
 }
 

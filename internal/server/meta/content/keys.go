@@ -24,6 +24,7 @@ const (
 	prefixTombstoneCursor
 	prefixAccessCursor
 	prefixStripeRecordsEnabled
+	prefixFingerprints
 )
 
 const (

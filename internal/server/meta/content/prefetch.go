@@ -20,6 +20,9 @@ func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
 		end := min(e.FirstBlock+uint64(e.BlockCount), f.record.State.GetBlockCount())
 		for block := getPageStart(e.FirstBlock); block < end; block += pageBlocks {
 			f.loadPage(f.makePageKey(block))
+			if f.record.ListsFingerprints && f.record.NewestPin != 0 {
+				reader.Get(f.makeFingerprintsKey(block))
+			}
 		}
 	}
 }

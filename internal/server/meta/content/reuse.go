@@ -30,7 +30,7 @@ func (f *file) checkWriteIDsUnused(request *wire.CommitRequest) (err error) {
 			mappedEnd = max(added.first, min(added.end, f.record.State.BlockCount))
 		}
 		f.visitStored(added.first, mappedEnd, false, func(stored extent, _ uint64) { check(stored) })
-		if f.record.RetainedCount > 0 {
+		if f.mayRetainWriteID(added) {
 			f.visitRetainedCandidates(added, check)
 		}
 	}
@@ -55,10 +55,13 @@ func (f *file) visitRetainedCandidates(added extent, visit func(extent)) {
 	}
 }
 
-// startRetainedIndex starts the index with the first checked commit that can retain an extent.
+// startRetainedIndex starts the index and the fingerprints with the first checked commit that can retain an extent.
 func (e *editor) startRetainedIndex(request *wire.CommitRequest) {
 	if request.RefuseReusedWriteIds && e.record.FirstIndexedGeneration == 0 && e.record.NewestPin != 0 {
 		e.record.FirstIndexedGeneration = e.record.State.Generation + 1
+	}
+	if request.ListFingerprints && e.record.NewestPin != 0 {
+		e.record.ListsFingerprints = true
 	}
 }
 

@@ -53,6 +53,7 @@ func TestReusedWriteIDRetiresNoReadableBlock(t *testing.T) {
 				request.Edge = nil
 			}
 			request.Operation, request.RefuseReusedWriteIds = f.newOperation(testSession), isReused || step >= 10*int(seed)
+			request.ListFingerprints = step >= 15*(int(seed)-2)
 			if _, err := apply(f, (*Batch).Commit, request); err == nil {
 				extents = append(extents, request.Extents[0])
 			} else if errcode.GetCode(err) != errcode.Overloaded {
@@ -81,7 +82,7 @@ func TestReusedWriteIDRetiresNoReadableBlock(t *testing.T) {
 			mustApply(f, (*Batch).Unpin, pin)
 		}
 		f.finishSweeps()
-		require.Zero(t, f.countKeys(prefixRetainedIndex, prefixRetainedIndex))
+		require.Zero(t, f.countKeys(prefixFingerprints, prefixRetainedIndex))
 	}
 }
 

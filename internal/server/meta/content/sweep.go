@@ -159,6 +159,7 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 			e.batch.tx.Delete(e.makeIndexKey(retained, died))
 		}
 		e.dropReference(wire.Change_Kind(record.value[encodedExtentSize]), retained, false)
+		e.removeFingerprint(retained)
 		e.record.RetainedCount--
 		if len(record.value) > encodedExtentSize+1 {
 			e.snapshotBlockDelta -= int64(retained.end - retained.first)
