@@ -47,11 +47,31 @@ It passed 120 seeds. Five planted defects were each caught: no rollback, no flag
 
 ## Measured
 
-The figures are in [sites.md](../docs/sites.md#recovery-point-and-time). The lag and the promotion meet their targets. **The cost to the primary's p99 misses its target of 20% by far:** 4.5, 5.1 and 5.7 s at 10,000 changes/s,
-against 29 and 103 ms without the mirror. A third run without it had 7.1 s, while its CPUs waited 690 s for the host. On a shared machine at 2,000/s, one run each gave 47 and 122 ms.
+The figures are in [sites.md](../docs/sites.md#recovery-point-and-time). The lag and the promotion meet their targets. **The cost to the primary's p99 is 2.3 times, and misses its target of 20%.**
 
-I have not found the cause. A round is an unpaced burst of up to 256 windows with 32 puts each, and the standby shared the primary's cores and disk. The primary also retains each overwritten block, and sweeps those after
-each round. A run with `--bandwidth`, and one with scheduled snapshots and no mirror, would separate the two. I did not profile the 45 s of the confirmation either.
+The first version had 4.5, 5.1 and 5.7 s at 10,000 changes/s, against 29 and 103 ms without the mirror. I suspected the shared disk, but with both clusters on tmpfs and separate CPUs, an 8-core primary at 8,000/s still had 3.3
+and 1.3 s, against 109 ms. A profile showed the first cause, and a timeline the second:
+
+- **Two database scans in every commit.** With a mirror, every changed file has retained extents, and the check for a [reused write ID](bugs/rev1-reused-write-id.md) scanned for them. That was 21% of the metadata servers' CPU
+  time, all in the shards' serial appliers, and kept commits off the executors. Each page now lists two bytes of each retained write ID, so a commit reads one cached record. That applies to any volume with a snapshot.
+  At 5,000/s on a busy machine, a change cost the metadata servers 482 µs before, 382 and 410 µs afterwards, and 342 µs without a mirror.
+- **Bursts.** A round copied 15 s of changes in 3 s. It is now paced by the size of the previous one. The first pacer ran at its minimum rate until the interval ended, and then sent the rest of a larger round at
+  once; the rate now grows with the excess.
+
+On an idle 32-core machine at 10,000/s, all with the fingerprints:
+
+| Case | p50 ms | p99 ms | Metadata µs | Lag s, median and most |
+| --- | --- | --- | --- | --- |
+| No mirror | 5.5, 5.1 | 31, 25 | 413, 401 | |
+| Unpaced | 10.1 | 306 | 476 | 8, 17 |
+| Paced | 11.2, 10.0 | 70, 57 | 463, 464 | 15, 27 |
+| Paced; the standby on tmpfs and 8 of the cores | 6.5 | 86 | 462 | 15, 26 |
+
+The median doubles because of the standby's share of the disk or the cores, as the last row shows. The tail does not: 14% more CPU time on the metadata servers, for three records and a fingerprint per overwritten extent,
+raises the p99 of a typical second from 20 to 25 ms, and one second of 212 ms decides the total. I did not find what stalls that second; the runs without a mirror have one of 131 and 166 ms too. Pausing 20 ms between
+sweeps gave 80 against 201 ms in one noisy pair, but had over twice the median and would slow every large truncate, so it was dropped. The freeze was not measured by itself, nor the 45 s of the confirmation.
+
+After `force-rejoin` in the primary the mirror stops, because the standby may have the only copy of acknowledged changes. `TestMirrorStopsAfterForceRejoinOfPrimary` gets them back by a promotion and a failback.
 
 A failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -20,6 +21,8 @@ import (
 const (
 	// lookupBlocks is the part of a file's map that one lookup reads, after the first window.
 	lookupBlocks = 32 * format.FragmentBlocks
+	// lookupCost is the number of blocks that the pacer counts for a lookup.
+	lookupCost = 4
 	// fileConcurrency and windowConcurrency bound what all rounds have in flight, and maxBlocksInFlight their memory.
 	fileConcurrency   = 256
 	windowConcurrency = 256
@@ -63,6 +66,9 @@ func (f *fileCopy) lookUp(ctx context.Context, c *client.Client, snapshot uint64
 
 // readMaps returns a nil copied if the standby lacks the file.
 func (f *fileCopy) readMaps(ctx context.Context, blocks *wire.BlockRange) (source, copied *wire.LookupResponse, err error) {
+	if err := f.waitForPacer(ctx, lookupCost); err != nil {
+		return nil, nil, err
+	}
 	var lookups errgroup.Group
 	lookups.Go(func() (err error) {
 		if copied, err = f.lookUp(ctx, f.standby, 0, blocks); errors.Is(err, errcode.FileDeleted) {
@@ -84,6 +90,9 @@ func (r *round) copyFile(ctx context.Context, file format.FileID, mayRepeatWrite
 	}
 	imports, ctx := errgroup.WithContext(ctx)
 	err := f.visitDifferences(ctx, func(request *wire.ImportWindowRequest) error {
+		if err := f.waitForPacer(ctx, countBlocks(request.Extents)); err != nil {
+			return err
+		}
 		if err := r.limits.windows.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -95,6 +104,17 @@ func (r *round) copyFile(ctx context.Context, file format.FileID, mayRepeatWrite
 	})
 	r.limits.files.Release(1)
 	return cmp.Or(imports.Wait(), err)
+}
+
+// waitForPacer leaves the caller's unit of limits.files to other rounds meanwhile.
+func (f *fileCopy) waitForPacer(ctx context.Context, blockCount int) error {
+	delay := f.pacer.reserveBlocks(blockCount)
+	if delay <= 0 {
+		return nil
+	}
+	f.limits.files.Release(1)
+	err := periodic.Sleep(ctx, delay)
+	return cmp.Or(f.limits.files.Acquire(context.WithoutCancel(ctx), 1), err)
 }
 
 // visitDifferences visits each window that differs, or else the state unless that is the same too. It skips large holes.

@@ -77,6 +77,8 @@ type volume struct {
 	isResumed bool
 	isRunning bool
 	dueTime   time.Time
+	// lastBlockCount is the size of the last paced round.
+	lastBlockCount int
 	// lastError is that of the last round.
 	lastError error
 }
@@ -216,7 +218,7 @@ func (m *mirror) getCheckpoint(v *volume) uint64 {
 	return v.checkpoint
 }
 
-// startRounds starts a task for each volume that is behind and, unless ignoresInterval is set, due.
+// startRounds starts a task for each volume that is behind and, unless ignoresInterval is set, due. Only a due one is paced.
 func (m *mirror) startRounds(ctx context.Context, ignoresInterval bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -232,7 +234,7 @@ func (m *mirror) startRounds(ctx context.Context, ignoresInterval bool) {
 			err := slots.Acquire(ctx, 1)
 			startTime := time.Now()
 			if err == nil {
-				err = m.mirrorVolume(ctx, v)
+				err = m.mirrorVolume(ctx, v, !ignoresInterval && v.checkpoint != 0)
 				slots.Release(1)
 			}
 			m.finishRounds(ctx, v, startTime, err)

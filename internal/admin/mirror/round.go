@@ -22,7 +22,12 @@ const batchConcurrency = 8
 var errPurged = errors.New("the primary has purged the volume")
 
 // mirrorVolume runs a round for each of the primary's pending snapshots.
-func (m *mirror) mirrorVolume(ctx context.Context, v *volume) error {
+func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) error {
+	var pace *pacer
+	if isPaced {
+		pace = newPacer(v.lastBlockCount, m.options.Interval)
+		defer func() { v.lastBlockCount = pace.blockCount }()
+	}
 	request := &wire.SiteCommand_Volume{Id: v.id, Checkpoint: v.checkpoint, SnapshotFloor: m.site.SnapshotFloor}
 	prepared, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_PrepareRound{PrepareRound: request}})
 	if errors.Is(err, errcode.NotFound) {
@@ -39,7 +44,7 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume) error {
 			continue
 		}
 		startTime, wasResumed := time.Now(), m.recordRound(v, v.checkpoint, true)
-		if err := m.runRound(ctx, v, snapshot, hasBase, wasResumed); err != nil {
+		if err := m.runRound(ctx, v, snapshot, pace, hasBase, wasResumed); err != nil {
 			return fmt.Errorf("copy snapshot %d: %w", snapshot.Id, err)
 		}
 		m.recordRound(v, snapshot.Id, false)
@@ -65,13 +70,13 @@ func (m *mirror) recordRound(v *volume, checkpoint uint64, isResumed bool) bool 
 }
 
 // runRound takes the standby to snapshot. Without hasBase, the primary lacks the standby's checkpoint.
-func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.SnapshotInfo, hasBase, isResumed bool) error {
+func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.SnapshotInfo, pace *pacer, hasBase, isResumed bool) error {
 	request := &wire.SiteCommand_Volume{Id: v.id, Checkpoint: v.checkpoint, Snapshot: snapshot}
 	begun, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_BeginRound{BeginRound: request}})
 	if err != nil || begun.Volume.GetCheckpoint().GetId() == snapshot.Id {
 		return err
 	}
-	r := &round{source: m.primary, standby: m.standby, limits: m.limits, snapshot: snapshot.Id, target: &wire.ImportTarget{Volume: v.id, Snapshot: snapshot.Id, Session: m.session}}
+	r := &round{source: m.primary, standby: m.standby, limits: m.limits, pacer: pace, snapshot: snapshot.Id, target: &wire.ImportTarget{Volume: v.id, Snapshot: snapshot.Id, Session: m.session}}
 	if hasBase {
 		r.base = v.checkpoint
 	}
@@ -112,6 +117,7 @@ func (m *mirror) checkRetained(ctx context.Context, v *volume, snapshot uint64) 
 type round struct {
 	source, standby *client.Client
 	limits          *limits
+	pacer           *pacer
 	// base is a snapshot that both have, or 0.
 	base, snapshot uint64
 	target         *wire.ImportTarget

@@ -29,10 +29,7 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 			return err
 		}
 	}
-	window, blockCount := &wire.BackupWindow{File: f.file[:], Extents: request.Extents}, 0
-	for _, extent := range request.Extents {
-		blockCount += int(extent.BlockCount)
-	}
+	window, blockCount := &wire.BackupWindow{File: f.file[:], Extents: request.Extents}, countBlocks(request.Extents)
 	if blockCount > 0 {
 		if err := f.limits.blocks.Acquire(ctx, int64(blockCount)); err != nil {
 			return err
@@ -61,6 +58,13 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 	}
 	operation.Finish()
 	return nil
+}
+
+func countBlocks(extents []*wire.Extent) (blockCount int) {
+	for _, extent := range extents {
+		blockCount += int(extent.BlockCount)
+	}
+	return blockCount
 }
 
 func (f *fileCopy) checkSession(_ context.Context, sessionID uint64) error {
