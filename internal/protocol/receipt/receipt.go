@@ -10,6 +10,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -35,9 +36,10 @@ func NewSecret() (secret Secret) {
 }
 
 // DeriveKey returns the key that the server shares with client.
-func (s *Secret) DeriveKey(client rpc.Peer) Key { return new(s.deriveKey(client))[:] }
+func (s *Secret) DeriveKey(client rpc.Peer) Key { return new(s.DeriveKeyArray(client))[:] }
 
-func (s *Secret) deriveKey(client rpc.Peer) [sha256.Size]byte {
+// DeriveKeyArray is DeriveKey without an allocation.
+func (s *Secret) DeriveKeyArray(client rpc.Peer) [sha256.Size]byte {
 	label := labelKey
 	if client.IsMember {
 		label = labelMemberKey
@@ -47,7 +49,7 @@ func (s *Secret) deriveKey(client rpc.Peer) [sha256.Size]byte {
 
 // VerifyPut returns the receipt for a forwarded put, if its authenticator is that of origin.
 func (s *Secret) VerifyPut(origin rpc.Peer, request *wire.PutRequest) (receipt [sha256.Size]byte, isValid bool) {
-	key, digest := s.deriveKey(origin), hashPut(request)
+	key, digest := s.DeriveKeyArray(origin), hashPut(request)
 	authenticator := computeMAC(key[:], labelAuthenticator, digest[:])
 	if !hmac.Equal(authenticator[:], request.Origin.GetAuthenticator()) {
 		return receipt, false
@@ -66,6 +68,13 @@ func (k Key) ComputeAuthenticator(digest []byte) []byte {
 // ComputeReceipt returns the receipt for the put that has authenticator.
 func (k Key) ComputeReceipt(authenticator []byte) []byte {
 	return new(computeMAC(k, labelReceipt, authenticator))[:]
+}
+
+// MaskTag masks or unmasks the tag of a chained commit. The mask is a digest, so that one peer's receipt does not reveal another's.
+func MaskTag(tag rpc.SealTag, receipt []byte) rpc.SealTag {
+	mask := sha256.Sum256(receipt)
+	subtle.XORBytes(tag[:], tag[:], mask[:len(tag)])
+	return tag
 }
 
 // computeMAC returns HMAC-SHA-256 (RFC 2104) of label and message. crypto/hmac allocates five times for each key.
@@ -88,8 +97,8 @@ func computeMAC(key []byte, label byte, message []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(padded, inner[:]...))
 }
 
-// CopyPut returns a shallow copy of the fields that are forwarded and authenticated: all but Forwards
-// and Origin.
+// CopyPut returns a shallow copy of the fields that are forwarded and authenticated: all but Forwards,
+// Origin and Commit.
 func CopyPut(request *wire.PutRequest) *wire.PutRequest {
 	return &wire.PutRequest{
 		Range:          request.Range,
