@@ -23,7 +23,7 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 		expected        counts
 	}{
 		"relay":    {false, counts{read: 1, write: 2, cachedWrite: 1, truncate: 2, cachedTruncate: 1, append: 2, cachedAppend: 1}},
-		"no relay": {true, counts{read: 1, write: 2, cachedWrite: 1, truncate: 2, cachedTruncate: 1, append: 4, cachedAppend: 1}},
+		"no relay": {true, counts{read: 1, write: 3, cachedWrite: 2, truncate: 3, cachedTruncate: 2, append: 4, cachedAppend: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

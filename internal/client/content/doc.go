@@ -9,8 +9,7 @@
 //  2. Apply the mutation to the base in memory, which gives a draft (draft.go).
 //  3. Seal the draft's blocks under fresh write IDs and put them on a storage quorum (upload.go). A
 //     distant client or a combiner sends a few blocks with the commit instead (relay.go).
-//  4. Commit the new extents, naming the base's versions as the read set (commit.go). The commit of one
-//     small fragment travels with its put (chain.go).
+//  4. Commit the new extents, naming the base's versions as the read set (commit.go).
 //
 // If the commit conflicts, the client submits the mutation to a queue on the shard's leader (queue.go).
 // An append without a cached base starts there. One client holds the file's lease (lease.go) and runs

@@ -59,7 +59,8 @@ func (t *transaction) putOrRequireRelay(ctx context.Context, transfer *upload) e
 	}
 	t.hasRequiredRelay, transfer.commit.Extents = true, nil // Sealing again needs new write IDs.
 	transfer.assignExtents()
-	transfer.attachBlocks(wire.RelayMode_RELAY_REQUIRED, nil)
+	transfer.attachBlocks()
+	transfer.commit.Relay = wire.RelayMode_RELAY_REQUIRED
 	return nil
 }
 
@@ -105,9 +106,6 @@ func countRelayedBlocks(request *wire.LookupRequest) (blockCount int) {
 
 // transferCommit sends a commit, in the client's window if it carries blocks.
 func (f *file) transferCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitResponse, error) {
-	if isChained(request) {
-		return f.chainCommit(ctx, request)
-	}
 	transfer := rpc.Transfer{Direction: rpc.Upload, BlockCount: len(request.SealedBlocks) / format.SealedBlockSize, IsUrgent: request.Lease != 0}
 	return session.CallWithBlocks(ctx, f.Volume.Client, transfer, f.Shard, wire.Commit, request)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -60,8 +59,6 @@ type transaction struct {
 	lease *lease
 	// buffers holds the bases and drafts.
 	buffers blockBuffers
-	// chainedBlocks holds the ciphertext of a chained commit until that has been sent.
-	chainedBlocks rpc.Buffer
 }
 
 // outcome is what the shard answered. The zero value means that the operation is still pending.
@@ -249,7 +246,7 @@ func (t *transaction) attemptCommit(ctx context.Context, start *base, queued []m
 		}
 		t.lease.endTransfer()
 		reply, err := t.commitDraft(ctx, keys, d, request)
-		if t.chainedBlocks.Release(); !errors.Is(err, errUploadObsolete) {
+		if !errors.Is(err, errUploadObsolete) {
 			isConflict := reply.GetStatus() == wire.CommitResponse_CONFLICT
 			return outcome{isApplied: isApplied(reply), sealedResult: reply.GetSealedResult(), isConflict: isConflict, next: reply.GetNext()}, err
 		}

@@ -19,7 +19,7 @@ import (
 const wanUploadConcurrency = 32
 
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
-// the relay or a chained commit. The blocks strictly inside a write that is too large to be combined are uploaded
+// the relay. The blocks strictly inside a write that is too large to be combined are uploaded
 // once, however often its boundary blocks conflict.
 func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d *draft, request *wire.CommitRequest) error {
 	transfer := upload{file: t.file, keys: keys, blocks: d.blocks, commit: request, lease: t.lease}
@@ -28,12 +28,7 @@ func (t *transaction) uploadDraft(ctx context.Context, keys *session.FileKeys, d
 	}
 	transfer.assignExtents()
 	if t.shouldRelay(request, len(d.blocks)) {
-		transfer.attachBlocks(wire.RelayMode_RELAY_BLOCKS, nil)
-		return nil
-	}
-	if t.shouldChain(request) {
-		t.chainedBlocks = rpc.AcquireBuffer(len(d.blocks) * format.SealedBlockSize)
-		transfer.attachBlocks(wire.RelayMode_RELAY_NONE, t.chainedBlocks.GetBytes())
+		transfer.attachBlocks()
 		return nil
 	}
 	if t.mayRequireRelay(len(d.blocks)) {
@@ -71,13 +66,13 @@ func (u *upload) assignExtents() {
 	}
 }
 
-// attachBlocks adds the sealed blocks to the commit itself. It uses the capacity of buffer, which is empty.
-func (u *upload) attachBlocks(relay wire.RelayMode, buffer []byte) {
-	sealed := slices.Grow(buffer, len(u.blocks)*format.SealedBlockSize)
+// attachBlocks adds the sealed blocks to the commit itself.
+func (u *upload) attachBlocks() {
+	sealed := make([]byte, 0, len(u.blocks)*format.SealedBlockSize)
 	for _, whole := range u.commit.Extents {
 		sealed = u.appendSealed(sealed, extent{first: whole.FirstBlock, end: whole.FirstBlock + uint64(whole.BlockCount), writeID: format.WriteID(whole.WriteId)})
 	}
-	u.commit.Relay, u.commit.SealedBlocks = relay, sealed
+	u.commit.Relay, u.commit.SealedBlocks = wire.RelayMode_RELAY_BLOCKS, sealed
 }
 
 // putBlocks returns once a storage quorum holds every fragment of the commit's extents.
@@ -120,14 +115,10 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 		return err
 	})
 	if err != nil {
-		return u.file.describePutError(put.Range, err)
+		return fmt.Errorf("store blocks [%d, %d) of file %v: %w", blocks.first, blocks.end, u.file.ID, err)
 	}
 	u.lease.noteProgress()
 	return nil
-}
-
-func (f *file) describePutError(blocks *wire.FragmentRange, err error) error {
-	return fmt.Errorf("store blocks [%d, %d) of file %v: %w", blocks.FirstBlock, blocks.FirstBlock+uint64(blocks.BlockCount), f.ID, err)
 }
 
 // appendSealed seals blocks into the spare capacity of sealed.

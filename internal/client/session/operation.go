@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -34,12 +33,6 @@ var ErrReplaced = errcode.New(errcode.SessionExpired, "the session was replaced 
 // ErrAttemptLimit marks an Unavailable error that comes from the client's own limit on attempts, so the shard
 // is probably reachable.
 var ErrAttemptLimit = errors.New("attempt limit reached")
-
-// ErrNoStorageQuorum marks an Unavailable error of a put with a chained commit, after which the shard may be reachable.
-var ErrNoStorageQuorum = errors.New("no storage quorum")
-
-// lateAbortTimeout, beyond 4 round trips, bounds an abort after the call's own timeout has passed.
-const lateAbortTimeout = 5 * timing.Tick
 
 // BeginOperation starts an operation under the current session. It waits for a free slot.
 func (c *Client) BeginOperation(ctx context.Context, shard uint32, guard Guard) (*Operation, error) {
@@ -104,12 +97,6 @@ func (o *Operation) Finish() {
 // operation turns out to have applied. A definite failure because of the session is ErrReplaced.
 func (o *Operation) Abandon(ctx context.Context, cause error) (sealedResult []byte, err error) {
 	isShardReachable := !errors.Is(cause, errcode.Unavailable) || errors.Is(cause, ErrAttemptLimit)
-	if errors.Is(cause, ErrNoStorageQuorum) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, lateAbortTimeout+4*o.client.meta.GetRoundTrip())
-		defer cancel()
-		isShardReachable = true
-	}
 	isExpired := errors.Is(cause, errcode.SessionExpired)
 	if isExpired {
 		o.client.DiscardSession(o.ID.Session)

@@ -39,8 +39,6 @@ const (
 	MaxWriteSize = 2 << 30
 	// MaxRelayBlocks is the most blocks that travel with one request to a metadata server.
 	MaxRelayBlocks = 64
-	// MaxChainedCommitSize is the largest sealed commit that travels with a put, in bytes.
-	MaxChainedCommitSize = 4 << 10
 	// MaxSlots is the number of operations that a session can have in flight.
 	MaxSlots = 1024
 	// IDSize is the size of a FileID or WriteID.

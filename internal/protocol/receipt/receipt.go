@@ -10,7 +10,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -36,10 +35,9 @@ func NewSecret() (secret Secret) {
 }
 
 // DeriveKey returns the key that the server shares with client.
-func (s *Secret) DeriveKey(client rpc.Peer) Key { return new(s.DeriveKeyArray(client))[:] }
+func (s *Secret) DeriveKey(client rpc.Peer) Key { return new(s.deriveKey(client))[:] }
 
-// DeriveKeyArray is DeriveKey without an allocation.
-func (s *Secret) DeriveKeyArray(client rpc.Peer) [sha256.Size]byte {
+func (s *Secret) deriveKey(client rpc.Peer) [sha256.Size]byte {
 	label := labelKey
 	if client.IsMember {
 		label = labelMemberKey
@@ -49,7 +47,7 @@ func (s *Secret) DeriveKeyArray(client rpc.Peer) [sha256.Size]byte {
 
 // VerifyPut returns the receipt for a forwarded put, if its authenticator is that of origin.
 func (s *Secret) VerifyPut(origin rpc.Peer, request *wire.PutRequest) (receipt [sha256.Size]byte, isValid bool) {
-	key, digest := s.DeriveKeyArray(origin), hashPut(request)
+	key, digest := s.deriveKey(origin), hashPut(request)
 	authenticator := computeMAC(key[:], labelAuthenticator, digest[:])
 	if !hmac.Equal(authenticator[:], request.Origin.GetAuthenticator()) {
 		return receipt, false
@@ -68,13 +66,6 @@ func (k Key) ComputeAuthenticator(digest []byte) []byte {
 // ComputeReceipt returns the receipt for the put that has authenticator.
 func (k Key) ComputeReceipt(authenticator []byte) []byte {
 	return new(computeMAC(k, labelReceipt, authenticator))[:]
-}
-
-// MaskTag masks or unmasks the tag of a chained commit. The mask is a digest, so that one peer's receipt does not reveal another's.
-func MaskTag(tag rpc.SealTag, receipt []byte) rpc.SealTag {
-	mask := sha256.Sum256(receipt)
-	subtle.XORBytes(tag[:], tag[:], mask[:len(tag)])
-	return tag
 }
 
 // computeMAC returns HMAC-SHA-256 (RFC 2104) of label and message. crypto/hmac allocates five times for each key.
@@ -97,8 +88,8 @@ func computeMAC(key []byte, label byte, message []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(padded, inner[:]...))
 }
 
-// CopyPut returns a shallow copy of the fields that are forwarded and authenticated: all but Forwards,
-// Origin and Commit.
+// CopyPut returns a shallow copy of the fields that are forwarded and authenticated: all but Forwards
+// and Origin.
 func CopyPut(request *wire.PutRequest) *wire.PutRequest {
 	return &wire.PutRequest{
 		Range:          request.Range,

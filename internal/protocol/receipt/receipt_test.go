@@ -16,7 +16,7 @@ func TestEveryFieldOfPutIsForwardedAndAuthenticated(t *testing.T) {
 	fields := new(wire.PutRequest).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if field.Name() == "forwards" || field.Name() == "origin" || field.Name() == "commit" {
+		if field.Name() == "forwards" || field.Name() == "origin" {
 			continue
 		}
 		encoded := protowire.AppendVarint(protowire.AppendTag(nil, field.Number(), protowire.VarintType), 1)

@@ -2,7 +2,7 @@
 //
 // A put succeeds only when two distinct servers of the group, in one placement map, have confirmed it.
 // A read returns only data that the caller's check has accepted. Most fragments are uploaded to one server,
-// which forwards them (forward.go), and their commit too (chain.go). One dead or hung server delays a put by about 200 ms, and a read by
+// which forwards them (forward.go). One dead or hung server delays a put by about 200 ms, and a read by
 // the hedge delay. No volume key is needed here.
 package replica
 
@@ -44,18 +44,14 @@ type Client struct {
 	readLatencies [sizeClassCount]peer.Latency
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
 	lateForwarderTime atomic.Pointer[time.Time]
-	// pendingUnchainedCount is the number of commits that CanChain will refuse.
-	pendingUnchainedCount atomic.Int32
 
 	// mutex also guards every keySlot.
 	mutex sync.Mutex
-	// leaders has, by address, the metadata servers whose keys getLeaderKey has needed.
-	leaders map[string]*server
 }
 
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
-	c := &Client{pool: pool, meta: meta, leaders: map[string]*server{}}
+	c := &Client{pool: pool, meta: meta}
 	c.placement.Store(new(placementTable))
 	return c
 }

@@ -55,7 +55,6 @@ type forwardedPut struct {
 	keys             groupKeys
 	expectedReceipts [replicaCount][]byte
 	isAnswered       bool
-	hasCommit        bool
 	upload           peer.Upload
 	intervalEndTime  time.Time
 }
@@ -76,7 +75,6 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 		f.expectedReceipts[index] = key.ComputeReceipt(authenticator)
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
 	}
-	p.attachCommit(f, request)
 	p.stage, p.forwarded, p.forwardCount = stageForwarding, f, p.forwardCount+1
 	p.sendRequest(ctx, forwarderIndex, request, f)
 	p.sendToRemaining(ctx, peerIndices)
@@ -150,9 +148,6 @@ func (p *quorumPut) watchForwarder(ctx context.Context) {
 		hedge.Send(ctx, &p.Call, hedge.Target{Address: p.selectSampleServer().Address, Timeout: peer.SampleTimeout, Tag: &f.upload}, wire.GetReceiptKey, sampleRequest)
 	}
 	p.client.pool.ProbeServer(p.location.current[f.forwarderIndex].Address, rpc.RoleStorage)
-	if f.hasCommit { // A silent leader must be known as early as after a commit of the client's own.
-		p.client.pool.ProbeServer(p.commit.leaderAddress, rpc.RoleMeta)
-	}
 	f.intervalEndTime = p.Now.Add(timing.ProbeInterval)
 	p.WakeAt(f.intervalEndTime)
 }

@@ -140,11 +140,7 @@ func (p *quorumPut) requestMissingKeys() (keys groupKeys, keyCount int) {
 			request.dueTime = p.Now.Add(time.Duration(request.count) * keyRetryDelay)
 		}
 		if !request.dueTime.IsZero() && p.IsDue(request.dueTime) {
-			var waiter *hedge.Call
-			if w.isBlocking {
-				waiter = &p.Call
-			}
-			*request = keyRequest{fetch: p.client.fetchKey(server, wire.GetReceiptKey, waiter), count: request.count + 1}
+			*request = keyRequest{fetch: p.fetchKey(server), count: request.count + 1}
 		}
 	}
 	return keys, keyCount
@@ -159,20 +155,21 @@ func (p *quorumPut) countHealthyServers() (healthyCount int) {
 	return healthyCount
 }
 
-// fetchKey starts or joins the request for the key of server. Its end wakes waiter, which may be nil.
-func (c *Client) fetchKey(server *server, method *rpc.Method[wire.ReceiptKeyRequest, wire.ReceiptKey], waiter *hedge.Call) *keyFetch {
+// fetchKey starts or joins the request for the key of server. Its end wakes the put, if that waits for it.
+func (p *quorumPut) fetchKey(server *server) *keyFetch {
+	c := p.client
 	c.mutex.Lock()
 	fetch, isInFlight := server.key.fetch, server.key.fetch != nil
 	if !isInFlight {
 		fetch = new(keyFetch)
 		server.key.fetch = fetch
 	}
-	if waiter != nil {
-		fetch.waiters = append(fetch.waiters, waiter)
+	if p.keyWait.isBlocking {
+		fetch.waiters = append(fetch.waiters, &p.Call)
 	}
 	c.mutex.Unlock()
 	if !isInFlight {
-		method.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, keyRequestTimeout, func(key *wire.ReceiptKey, _ error) {
+		wire.GetReceiptKey.Start(c.pool, server.Address, &wire.ReceiptKeyRequest{}, keyRequestTimeout, func(key *wire.ReceiptKey, _ error) {
 			for _, waiter := range c.endKeyFetch(server, key) {
 				waiter.Wake()
 			}

@@ -29,10 +29,6 @@ const (
 // It retries until ctx ends, unless two servers refuse for a permanent reason, such as NoSpace, or one reports
 // StaleKeyEpoch while another is absent.
 func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEpoch uint64, err error) {
-	return c.put(ctx, request, nil)
-}
-
-func (c *Client) put(ctx context.Context, request *wire.PutRequest, commit *ChainedCommit) (placementEpoch uint64, err error) {
 	if err := validateRange(request.GetRange()); err != nil {
 		return 0, err
 	}
@@ -40,10 +36,10 @@ func (c *Client) put(ctx context.Context, request *wire.PutRequest, commit *Chai
 	if err != nil {
 		return 0, err
 	}
-	p := &quorumPut{client: c, request: request, commit: commit, backoff: newBackoff()}
+	p := &quorumPut{client: c, request: request, backoff: newBackoff()}
 	p.adoptPlacement(cluster)
 	err = p.Run(ctx, c.pool, p)
-	if p.request, p.commit = nil, nil; err != nil { // An attempt in flight must not keep the blocks.
+	if p.request = nil; err != nil { // An attempt in flight must not keep the blocks.
 		return 0, err
 	}
 	return request.PlacementEpoch, nil
@@ -70,8 +66,6 @@ type quorumPut struct {
 	hedge.Call
 	client  *Client
 	request *wire.PutRequest
-	// commit is nil except in PutAndCommit.
-	commit  *ChainedCommit
 	backoff retry.Backoff
 	placedPut
 }
@@ -148,10 +142,7 @@ func (p *quorumPut) HandleResult(ctx context.Context, attempt *hedge.Attempt) {
 	}
 	failedIndices := p.recordAttempt(attempt)
 	if p.stage == stageForwarding && attempt.Tag == p.forwarded {
-		if p.forwarded.isAnswered = true; p.forwarded.hasCommit {
-			response, _ := attempt.Response.(*wire.PutResponse)
-			p.recordCommitReply(response)
-		}
+		p.forwarded.isAnswered = true
 		for _, index := range failedIndices {
 			p.sendTo(ctx, index) // Even with a quorum: a stale key must not leave a copy to repair.
 		}

@@ -14,8 +14,7 @@
 // A request with call ID 0 is one-way: it gets no reply, not even an error.
 //
 // The two highest method IDs carry a request through one metadata server to another (forward.go). A tunnel
-// carries a whole connection that way, authenticated from end to end (tunnel.go). A storage server can pass on a
-// client's sealed request (sealed.go).
+// carries a whole connection that way, authenticated from end to end (tunnel.go).
 //
 // A ping has no payload. Its pong echoes the call ID, which holds the sender's clock. A pong with call
 // ID 0 is unsolicited: it shows that the server is receiving a long transfer.

@@ -139,17 +139,15 @@ func (call *serverCall) deliverRequest(inner *envelope, expectedRoles ...Role) {
 	}
 	defer account.conns.Add(-1) // From then on, the request's memory keeps the account.
 	call.finish()
-	if caller.Role == RoleClient && call.sealed == nil {
+	if caller.Role == RoleClient {
 		c.server.forwardedCount.Add(1)
 	}
 
 	h, payload := call.header, *inner.request.(*rawMessage)
 	h.methodID, h.payloadSize = inner.methodID, len(payload)
 	if delivered := c.admitOrRefuse(h, caller, account); delivered != nil {
-		if delivered.sealed = call.sealed; call.sealed == nil {
-			delivered.ctx, delivered.cancel = context.WithCancel(c.ctx)
-			c.server.deliveredCalls.Store(delivered, nil)
-		}
+		delivered.ctx, delivered.cancel = context.WithCancel(c.ctx)
+		c.server.deliveredCalls.Store(delivered, nil)
 		delivered.dispatch(payload)
 	}
 }

@@ -227,8 +227,6 @@ type serverCall struct {
 	payloadUserCount atomic.Int32
 	// mutation is nil unless the request has a mutation ID.
 	mutation *Mutation
-	// sealed is nil unless a storage server has passed the request on.
-	sealed *SealedCall
 }
 
 // allocatePayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
@@ -317,13 +315,11 @@ func (call *serverCall) reply(response Message, err error) {
 	if call.reservedBytes > 0 {
 		defer call.account.releaseReservation(call.reservedBytes)
 	}
-	if call.sealed != nil {
-		call.sendSealedReply(response, err)
-	} else if err == nil && call.header.callID != oneWayCallID {
+	if err == nil && call.header.callID != oneWayCallID {
 		err = call.sendResponse(response)
 	}
 	call.handler.counters.recordCall(time.Since(call.startTime), call.header.payloadSize, err)
-	if err != nil && call.sealed == nil {
+	if err != nil {
 		call.conn.sendError(call.header.callID, call.classifyMutationError(err))
 	}
 }

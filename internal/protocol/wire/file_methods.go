@@ -12,6 +12,4 @@ var (
 	Submit      = rpc.NewMethod[SubmitRequest, SubmitResponse](25, "Submit", rpc.RoleMeta, rpc.RoleClient)
 	UpdateLease = rpc.NewMethod[LeaseRequest, LeaseResponse](26, "UpdateLease", rpc.RoleMeta, rpc.RoleClient)
 	AwaitBatch  = rpc.NewMethod[AwaitBatchRequest, AwaitBatchResponse](27, "AwaitBatch", rpc.RoleMeta, rpc.RoleClient)
-	// GetCommitKey returns the key under which the caller seals its chained commits for this process. It needs feature level 3.
-	GetCommitKey = rpc.NewMethod[ReceiptKeyRequest, ReceiptKey](28, "GetCommitKey", rpc.RoleMeta, rpc.RoleClient)
 )

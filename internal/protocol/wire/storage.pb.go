@@ -120,9 +120,7 @@ type PutRequest struct {
 	// Other servers of the group to which the receiver forwards the put. Requires feature level 1.
 	Forwards []*PutForward `protobuf:"bytes,6,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// Set if and only if the caller is a storage server.
-	Origin *PutOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
-	// A commit that the receiver passes on once two copies are durable. It needs forwards and feature level 3.
-	Commit        *ChainedCommit `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Origin        *PutOrigin `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,81 +204,18 @@ func (x *PutRequest) GetOrigin() *PutOrigin {
 	return nil
 }
 
-func (x *PutRequest) GetCommit() *ChainedCommit {
-	if x != nil {
-		return x.Commit
-	}
-	return nil
-}
-
-type ChainedCommit struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The metadata server that probably leads the file's shard.
-	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The CommitRequest, sealed for that server, without its tag.
-	SealedRequest []byte `protobuf:"bytes,2,opt,name=sealed_request,json=sealedRequest,proto3" json:"sealed_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChainedCommit) Reset() {
-	*x = ChainedCommit{}
-	mi := &file_storage_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChainedCommit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChainedCommit) ProtoMessage() {}
-
-func (x *ChainedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChainedCommit.ProtoReflect.Descriptor instead.
-func (*ChainedCommit) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ChainedCommit) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *ChainedCommit) GetSealedRequest() []byte {
-	if x != nil {
-		return x.SealedRequest
-	}
-	return nil
-}
-
 type PutForward struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
 	// Proves to that server that the caller made this put; see package receipt.
 	Authenticator []byte `protobuf:"bytes,2,opt,name=authenticator,proto3" json:"authenticator,omitempty"`
-	// The tag of the put's commit, which only that server's receipt unmasks.
-	MaskedTag     []byte `protobuf:"bytes,3,opt,name=masked_tag,json=maskedTag,proto3" json:"masked_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutForward) Reset() {
 	*x = PutForward{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +227,7 @@ func (x *PutForward) String() string {
 func (*PutForward) ProtoMessage() {}
 
 func (x *PutForward) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +240,7 @@ func (x *PutForward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutForward.ProtoReflect.Descriptor instead.
 func (*PutForward) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PutForward) GetServer() string {
@@ -318,13 +253,6 @@ func (x *PutForward) GetServer() string {
 func (x *PutForward) GetAuthenticator() []byte {
 	if x != nil {
 		return x.Authenticator
-	}
-	return nil
-}
-
-func (x *PutForward) GetMaskedTag() []byte {
-	if x != nil {
-		return x.MaskedTag
 	}
 	return nil
 }
@@ -342,7 +270,7 @@ type PutOrigin struct {
 
 func (x *PutOrigin) Reset() {
 	*x = PutOrigin{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +282,7 @@ func (x *PutOrigin) String() string {
 func (*PutOrigin) ProtoMessage() {}
 
 func (x *PutOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +295,7 @@ func (x *PutOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutOrigin.ProtoReflect.Descriptor instead.
 func (*PutOrigin) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PutOrigin) GetRole() uint32 {
@@ -408,15 +336,13 @@ type PutResponse struct {
 	Forwards []*ForwardResult `protobuf:"bytes,3,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// Only for a request with forwards: the server's own copy has failed, or is not durable yet.
 	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	// The metadata server's reply to the request's commit, if it has sent one.
-	SealedReply   []byte `protobuf:"bytes,5,opt,name=sealed_reply,json=sealedReply,proto3" json:"sealed_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +354,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +367,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutResponse) GetIncarnation() uint64 {
@@ -472,13 +398,6 @@ func (x *PutResponse) GetIsUnconfirmed() bool {
 	return false
 }
 
-func (x *PutResponse) GetSealedReply() []byte {
-	if x != nil {
-		return x.SealedReply
-	}
-	return nil
-}
-
 // ForwardResult is empty if the server has not answered yet.
 type ForwardResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -490,7 +409,7 @@ type ForwardResult struct {
 
 func (x *ForwardResult) Reset() {
 	*x = ForwardResult{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +421,7 @@ func (x *ForwardResult) String() string {
 func (*ForwardResult) ProtoMessage() {}
 
 func (x *ForwardResult) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +434,7 @@ func (x *ForwardResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardResult.ProtoReflect.Descriptor instead.
 func (*ForwardResult) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardResult) GetReceipt() []byte {
@@ -542,7 +461,7 @@ type ReceiptKeyRequest struct {
 
 func (x *ReceiptKeyRequest) Reset() {
 	*x = ReceiptKeyRequest{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +473,7 @@ func (x *ReceiptKeyRequest) String() string {
 func (*ReceiptKeyRequest) ProtoMessage() {}
 
 func (x *ReceiptKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +486,7 @@ func (x *ReceiptKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptKeyRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptKeyRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptKeyRequest) GetPadding() []byte {
@@ -577,7 +496,7 @@ func (x *ReceiptKeyRequest) GetPadding() []byte {
 	return nil
 }
 
-// ReceiptKey is a secret of the caller and one incarnation of a server.
+// ReceiptKey is a secret of the caller and one incarnation of a storage server.
 type ReceiptKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -588,7 +507,7 @@ type ReceiptKey struct {
 
 func (x *ReceiptKey) Reset() {
 	*x = ReceiptKey{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +519,7 @@ func (x *ReceiptKey) String() string {
 func (*ReceiptKey) ProtoMessage() {}
 
 func (x *ReceiptKey) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +532,7 @@ func (x *ReceiptKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptKey.ProtoReflect.Descriptor instead.
 func (*ReceiptKey) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReceiptKey) GetKey() []byte {
@@ -642,7 +561,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +573,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +586,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRequest) GetRanges() []*FragmentRange {
@@ -687,7 +606,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +618,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +631,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResponse) GetSealedBlocks() []byte {
@@ -732,7 +651,7 @@ type ReportDamageRequest struct {
 
 func (x *ReportDamageRequest) Reset() {
 	*x = ReportDamageRequest{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +663,7 @@ func (x *ReportDamageRequest) String() string {
 func (*ReportDamageRequest) ProtoMessage() {}
 
 func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +676,7 @@ func (x *ReportDamageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDamageRequest.ProtoReflect.Descriptor instead.
 func (*ReportDamageRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportDamageRequest) GetRange() *FragmentRange {
@@ -780,7 +699,7 @@ const file_storage_proto_rawDesc = "" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\rR\n" +
 	"blockCount\x12\x1b\n" +
-	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xea\x02\n" +
+	"\tkey_epoch\x18\x06 \x01(\rR\bkeyEpoch\"\xba\x02\n" +
 	"\n" +
 	"PutRequest\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.blindfs.FragmentRangeR\x05range\x122\n" +
@@ -790,28 +709,21 @@ const file_storage_proto_rawDesc = "" +
 	"useReserve\x12#\n" +
 	"\rsealed_blocks\x18\x05 \x01(\fR\fsealedBlocks\x12/\n" +
 	"\bforwards\x18\x06 \x03(\v2\x13.blindfs.PutForwardR\bforwards\x12*\n" +
-	"\x06origin\x18\a \x01(\v2\x12.blindfs.PutOriginR\x06origin\x12.\n" +
-	"\x06commit\x18\b \x01(\v2\x16.blindfs.ChainedCommitR\x06commit\"P\n" +
-	"\rChainedCommit\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
-	"\x0esealed_request\x18\x02 \x01(\fR\rsealedRequest\"i\n" +
+	"\x06origin\x18\a \x01(\v2\x12.blindfs.PutOriginR\x06origin\"J\n" +
 	"\n" +
 	"PutForward\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12$\n" +
-	"\rauthenticator\x18\x02 \x01(\fR\rauthenticator\x12\x1d\n" +
-	"\n" +
-	"masked_tag\x18\x03 \x01(\fR\tmaskedTag\"v\n" +
+	"\rauthenticator\x18\x02 \x01(\fR\rauthenticator\"v\n" +
 	"\tPutOrigin\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\rR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_member\x18\x03 \x01(\bR\bisMember\x12$\n" +
-	"\rauthenticator\x18\x04 \x01(\fR\rauthenticator\"\xc7\x01\n" +
+	"\rauthenticator\x18\x04 \x01(\fR\rauthenticator\"\xa4\x01\n" +
 	"\vPutResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x122\n" +
 	"\bforwards\x18\x03 \x03(\v2\x16.blindfs.ForwardResultR\bforwards\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\x12!\n" +
-	"\fsealed_reply\x18\x05 \x01(\fR\vsealedReply\"H\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"H\n" +
 	"\rForwardResult\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1d\n" +
 	"\n" +
@@ -842,36 +754,34 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storage_proto_goTypes = []any{
 	(*FragmentRange)(nil),       // 0: blindfs.FragmentRange
 	(*PutRequest)(nil),          // 1: blindfs.PutRequest
-	(*ChainedCommit)(nil),       // 2: blindfs.ChainedCommit
-	(*PutForward)(nil),          // 3: blindfs.PutForward
-	(*PutOrigin)(nil),           // 4: blindfs.PutOrigin
-	(*PutResponse)(nil),         // 5: blindfs.PutResponse
-	(*ForwardResult)(nil),       // 6: blindfs.ForwardResult
-	(*ReceiptKeyRequest)(nil),   // 7: blindfs.ReceiptKeyRequest
-	(*ReceiptKey)(nil),          // 8: blindfs.ReceiptKey
-	(*GetRequest)(nil),          // 9: blindfs.GetRequest
-	(*GetResponse)(nil),         // 10: blindfs.GetResponse
-	(*ReportDamageRequest)(nil), // 11: blindfs.ReportDamageRequest
-	(*OperationID)(nil),         // 12: blindfs.OperationID
+	(*PutForward)(nil),          // 2: blindfs.PutForward
+	(*PutOrigin)(nil),           // 3: blindfs.PutOrigin
+	(*PutResponse)(nil),         // 4: blindfs.PutResponse
+	(*ForwardResult)(nil),       // 5: blindfs.ForwardResult
+	(*ReceiptKeyRequest)(nil),   // 6: blindfs.ReceiptKeyRequest
+	(*ReceiptKey)(nil),          // 7: blindfs.ReceiptKey
+	(*GetRequest)(nil),          // 8: blindfs.GetRequest
+	(*GetResponse)(nil),         // 9: blindfs.GetResponse
+	(*ReportDamageRequest)(nil), // 10: blindfs.ReportDamageRequest
+	(*OperationID)(nil),         // 11: blindfs.OperationID
 }
 var file_storage_proto_depIdxs = []int32{
 	0,  // 0: blindfs.PutRequest.range:type_name -> blindfs.FragmentRange
-	12, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
-	3,  // 2: blindfs.PutRequest.forwards:type_name -> blindfs.PutForward
-	4,  // 3: blindfs.PutRequest.origin:type_name -> blindfs.PutOrigin
-	2,  // 4: blindfs.PutRequest.commit:type_name -> blindfs.ChainedCommit
-	6,  // 5: blindfs.PutResponse.forwards:type_name -> blindfs.ForwardResult
-	0,  // 6: blindfs.GetRequest.ranges:type_name -> blindfs.FragmentRange
-	0,  // 7: blindfs.ReportDamageRequest.range:type_name -> blindfs.FragmentRange
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 1: blindfs.PutRequest.operation:type_name -> blindfs.OperationID
+	2,  // 2: blindfs.PutRequest.forwards:type_name -> blindfs.PutForward
+	3,  // 3: blindfs.PutRequest.origin:type_name -> blindfs.PutOrigin
+	5,  // 4: blindfs.PutResponse.forwards:type_name -> blindfs.ForwardResult
+	0,  // 5: blindfs.GetRequest.ranges:type_name -> blindfs.FragmentRange
+	0,  // 6: blindfs.ReportDamageRequest.range:type_name -> blindfs.FragmentRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -886,7 +796,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

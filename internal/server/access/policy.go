@@ -199,7 +199,6 @@ func listRules() []rule {
 		newScopeRule(wire.ListMissingGrants, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
 		newScopeRule(wire.GetReceiptKey, ScopeAny),
-		newScopeRule(wire.GetCommitKey, ScopeAny),
 		newScopeRule(wire.BeginMutation, ScopeAny),
 		newScopeRule(wire.RedeemInvitation, ScopeAny),
 		// A device that was just revoked can still learn the outcome of its last operation.

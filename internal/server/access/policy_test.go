@@ -242,7 +242,6 @@ func listProbes(volume uint64) []probe {
 
 		newProbe(wire.BeginMutation, revoked, empty),
 		newProbe(wire.GetReceiptKey, revoked, &wire.ReceiptKeyRequest{}),
-		newProbe(wire.GetCommitKey, revoked, &wire.ReceiptKeyRequest{}),
 		newProbe(wire.RedeemInvitation, revoked, &wire.RedeemInvitationRequest{}),
 		newSessionProbe(wire.Abort, revoked, func(id operation) *wire.AbortRequest { return &wire.AbortRequest{Operation: id} }),
 		// These two succeed, so they come last.

@@ -11,7 +11,6 @@ import (
 
 func (s *Server) registerHandlers() {
 	wire.Commit.HandleCall(s.rpcServer, s.handleCommit)
-	s.registerChainedCommits()
 	wire.Submit.HandleCall(s.rpcServer, s.handleSubmit)
 	wire.AwaitBatch.HandleCall(s.rpcServer, s.handleAwaitBatch)
 	wire.UpdateLease.Handle(s.rpcServer, s.handleUpdateLease)

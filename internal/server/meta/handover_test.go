@@ -31,8 +31,7 @@ func TestLeaderCutOffFromClientsHandsOver(t *testing.T) {
 			writers.Go(func() {
 				for ; time.Now().Before(endTime); time.Sleep(20 * time.Millisecond) {
 					startTime := time.Now()
-					// The write has two fragments. The commit of one would be chained, and need no route to the leader.
-					if err := volume.WriteAt(t.Context(), file, []byte{1, 2}, format.FragmentBlocks*format.BlockSize-1); err != nil {
+					if err := volume.WriteAt(t.Context(), file, []byte{1}, 0); err != nil {
 						t.Error(err)
 					}
 					longestCalls[index] = max(longestCalls[index], time.Since(startTime))

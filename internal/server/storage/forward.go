@@ -55,8 +55,6 @@ type copyCollector struct {
 	put     *putCall
 	remotes [maxForwardCount]remoteCopy
 	results [maxForwardCount]*wire.ForwardResult
-	// commit is nil, or precedes the reply.
-	commit *chainedCommit
 
 	mutex                      failstop.Mutex // also guards put.response
 	pendingCount, durableCount int
@@ -108,9 +106,8 @@ func (c *copyCollector) countResult(err error) {
 
 func (c *copyCollector) replyIfComplete() {
 	if !c.hasReplied && !c.isHeld && (c.durableCount >= putQuorumSize || c.pendingCount == 0) {
-		if c.hasReplied = true; c.durableCount < putQuorumSize || !c.commit.trySend(c.put.response.Forwards) {
-			c.put.call.Reply(&c.put.response, nil)
-		}
+		c.hasReplied = true
+		c.put.call.Reply(&c.put.response, nil)
 	}
 }
 

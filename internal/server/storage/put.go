@@ -110,8 +110,6 @@ func validatePut(request *wire.PutRequest) error {
 		return errcode.New(errcode.InvalidArgument, "put has session %d and slot %d, expected a session and a slot below %d", operation.GetSession(), operation.GetSlot(), format.MaxSlots)
 	case len(request.Forwards) > maxForwardCount:
 		return errcode.New(errcode.InvalidArgument, "put has %d forwards, expected at most %d", len(request.Forwards), maxForwardCount)
-	case len(request.Commit.GetSealedRequest()) > format.MaxChainedCommitSize:
-		return errcode.New(errcode.InvalidArgument, "put has a commit of %d bytes, expected at most %d", len(request.Commit.SealedRequest), format.MaxChainedCommitSize)
 	case request.Origin != nil:
 		return errcode.New(errcode.InvalidArgument, "put has an origin, but its caller is not a storage server")
 	}
@@ -133,7 +131,6 @@ func (p *putCall) replicate(current *assignment, request *wire.PutRequest) {
 	}
 	if len(request.Forwards) > 0 {
 		p.copies = newCopyCollector(p, len(request.Forwards))
-		p.copies.commit = newChainedCommit(p, request)
 	}
 	id := request.Operation
 	operation := fragment.Operation{Session: id.Session, Slot: id.Slot, Sequence: id.Sequence, Nonce: id.Nonce}
