@@ -26,10 +26,13 @@ const (
 	// MinDeletionDelay replaces the server's delay beyond GetSupersededLimit. The feeds and their polling add deletionLag.
 	MinDeletionDelay = 500 * time.Millisecond
 	deletionLag      = 750 * time.Millisecond
-	// targetDiskRatio holds while the puts of one reclaimInterval are below maxBoundedPutRatio of the plaintext: a third, with
-	// room for headers and noise. Each further byte allows overloadFactor bytes of garbage, so the copying falls as the load rises.
-	maxBoundedPutRatio = 0.38
-	overloadFactor     = 4
+	// targetDiskRatio must hold while the puts of the last reclaimInterval are below a third of the plaintext. Extra garbage
+	// starts above heavyPutRatio and ends below boundedPutRatio, which leaves room for headers.
+	heavyPutRatio   = 0.39
+	boundedPutRatio = 0.36
+	// extraDecayTime is the time constant with which the extra garbage follows a falling rate. Otherwise a stall would
+	// start copies and deletions of files, which prolong the stall. See journal/storage-feedback.md.
+	extraDecayTime = time.Minute
 	// compactionRetryDelay is long because each attempt on a damaged segment can scan the whole index.
 	compactionRetryDelay = 10 * time.Minute
 )
@@ -40,6 +43,8 @@ type reclaimer struct {
 	recentBytes int64 // put per reclaimInterval
 	roundTime   time.Time
 	interval    time.Duration // from the start of the previous round to that of the next
+	// samples has the rounds of the last reclaimInterval, after the one before them.
+	samples []putSample
 	// extraBytes is the garbage that is tolerated beyond targetDiskRatio.
 	extraBytes int64
 	// activeSegment has been the active segment since the round at activeTime.
@@ -47,6 +52,11 @@ type reclaimer struct {
 	activeTime    time.Time
 	// retryTimes has the next compaction time of the segments that damaged blocks kept from being emptied.
 	retryTimes map[uint64]time.Time
+}
+
+type putSample struct {
+	time     time.Time
+	putBytes int64
 }
 
 func (r *reclaimer) postponeCompaction(segment uint64) {
@@ -73,6 +83,21 @@ func (r *reclaimer) updatePutRate(putBytes int64) {
 	r.recentBytes = int64(float64(r.recentBytes)*max(1-elapsed.Seconds()/period.Seconds(), 0) +
 		float64(putBytes-r.putBytes)*max(reclaimInterval.Seconds()/period.Seconds(), 1))
 	r.putBytes, r.roundTime = putBytes, time.Now()
+	r.samples = append(r.samples, putSample{r.roundTime, putBytes})
+	for len(r.samples) > 1 && r.roundTime.Sub(r.samples[1].time) >= reclaimInterval {
+		r.samples = r.samples[1:]
+	}
+	r.extraBytes = int64(float64(r.extraBytes) * max(1-elapsed.Seconds()/extraDecayTime.Seconds(), 0))
+}
+
+// getIntervalBytes returns the bytes that were put in the last reclaimInterval.
+func (r *reclaimer) getIntervalBytes() int64 {
+	first, start := r.samples[0], r.roundTime.Add(-reclaimInterval)
+	if first.time.Before(start) {
+		second := r.samples[1]
+		first.putBytes += int64(float64(second.putBytes-first.putBytes) * start.Sub(first.time).Seconds() / second.time.Sub(first.time).Seconds())
+	}
+	return r.putBytes - first.putBytes
 }
 
 // estimatePutBytes returns the bytes that are put during period at the recent rate.
@@ -85,11 +110,17 @@ func (r *reclaimer) estimatePutBytes(period time.Duration) int64 {
 func (r *reclaimer) planRound(liveBytes, usedBytes, otherBytes int64) (toleratedBytes int64) {
 	supersededBytes := min(r.estimatePutBytes(supersededLifetime), max(GetSupersededLimit(liveBytes), r.estimatePutBytes(MinDeletionDelay))+r.estimatePutBytes(deletionLag))
 	plaintextBytes := max(liveBytes-supersededBytes, 0) / format.SealedBlockSize * format.BlockSize
-	// The extra garbage is at most the puts of one reclaimInterval. Recent blocks are the likeliest to be superseded, so it saves much copying.
-	r.extraBytes = min(max(r.recentBytes-int64(maxBoundedPutRatio*float64(plaintextBytes)), 0)*overloadFactor, r.recentBytes)
+	// The extra garbage is the puts of one reclaimInterval. Recent blocks are the likeliest to be superseded, so it saves much copying.
+	switch putBytes := r.getIntervalBytes(); {
+	case float64(putBytes) <= boundedPutRatio*float64(plaintextBytes):
+		r.extraBytes = 0
+	case r.extraBytes > 0 || float64(putBytes) > heavyPutRatio*float64(plaintextBytes):
+		r.extraBytes = max(r.extraBytes, putBytes)
+	}
 	r.interval = reclaimInterval
-	if roundBytes := usedBytes/roundDivisor + r.extraBytes/4; r.recentBytes > roundBytes {
-		r.interval = max(time.Duration(float64(reclaimInterval)*float64(roundBytes)/float64(r.recentBytes)), minReclaimInterval)
+	// Extra garbage keeps the rounds short, so that they notice the end of the load.
+	if roundBytes, putBytes := usedBytes/roundDivisor+r.extraBytes/4, max(r.recentBytes, r.extraBytes); putBytes > roundBytes {
+		r.interval = max(time.Duration(float64(reclaimInterval)*float64(roundBytes)/float64(putBytes)), minReclaimInterval)
 	}
 	requiredBytes := usedBytes + otherBytes + usedBytes/copyDivisor + r.estimatePutBytes(r.interval) - r.extraBytes/4
 	return max(int64(targetDiskRatio*float64(plaintextBytes))-requiredBytes, usedBytes/minGarbageDivisor) + r.extraBytes

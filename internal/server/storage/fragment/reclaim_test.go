@@ -19,6 +19,8 @@ import (
 type overwriteLoad struct {
 	fragmentCount, blockCount, overwritesPerTick, tickCount int
 	chooseIndex                                             func() int
+	// isStalled, if set, reports whether a tick has no overwrites. It is called before each tick.
+	isStalled func(tickIndex int) bool
 }
 
 // measureCost returns the peak log size over the live data, and the log bytes written per byte put, for the second
@@ -38,7 +40,11 @@ func (load overwriteLoad) measureCost(t *testing.T, s *Store) (sizeRatio, amplif
 		due := &superseded[index%len(superseded)]
 		mustApply(t, s, Delete, *due...)
 		*due = nil
-		for range load.overwritesPerTick {
+		overwriteCount := load.overwritesPerTick
+		if load.isStalled != nil && load.isStalled(index) {
+			overwriteCount = 0
+		}
+		for range overwriteCount {
 			id := &liveIDs[load.chooseIndex()]
 			*due, *id, nextID = append(*due, newRange(*id, 0, load.blockCount)), nextID, nextID+1
 			mustPut(t, s, newRange(*id, 0, load.blockCount))
@@ -117,5 +123,31 @@ func TestCompactionLeavesLastSpaceToTruncates(t *testing.T) {
 		}
 		time.Sleep(reclaimInterval)
 		require.Less(t, s.GetStats().DiskBytes, diskBytes*2/3)
+	})
+}
+
+// Nearly half of the data is overwritten every 10 s, and the puts stop for 1.5 s of those.
+func TestStallsOfHeavyLoadKeepGarbageBudgetAndSpares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 64 << 10 })
+		load, random := overwriteLoad{fragmentCount: 1500, blockCount: 1, overwritesPerTick: 40, tickCount: 160}, rand.New(rand.NewPCG(1, 0))
+		load.chooseIndex = func() int { return random.IntN(load.fragmentCount) }
+		measureLogBytes := func() int64 { usage := s.log.GetUsage(); return usage.FileBytes + usage.SpareBytes }
+		var previousBytes, deletedBytes int64
+		load.isStalled = func(tickIndex int) bool {
+			logBytes := measureLogBytes()
+			if tickIndex > load.tickCount/2 {
+				deletedBytes += max(previousBytes-logBytes, 0)
+			}
+			previousBytes = logBytes
+			return tickIndex%20 < 3
+		}
+		_, amplification := load.measureCost(t, s)
+		t.Logf("%d bytes of files were deleted", deletedBytes)
+		require.Less(t, amplification, 1.8)
+		require.Less(t, deletedBytes, previousBytes/8)
+
+		time.Sleep(reclaimInterval)
+		require.Less(t, measureLogBytes(), s.GetStats().LiveBytes*3/2, "the extra garbage has outlasted the load")
 	})
 }

@@ -345,15 +345,16 @@ func TestErasureQueueAndGarbageAgeSurviveCrash(t *testing.T) {
 	})
 }
 
+// A segment gets one put or two, depending on the phase of the rounds. It is small either way.
 func TestSmallSegmentsAreMerged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 4 << 20 })
+		s := openStore(t, vfs.NewMem(), func(options *Options) { options.SegmentSize = 8 << 20 })
 		for id := range 3 * maxSmallSegments {
 			mustPut(t, s, newRange(id, 0, 40))
 			mustApply(t, s, Erase, newRange(id, 0, 1))
 			time.Sleep(reclaimInterval)
+			require.Less(t, len(s.log.ListSegments()), maxSmallSegments*3/2)
 		}
-		require.Less(t, len(s.log.ListSegments()), 2*maxSmallSegments)
 	})
 }
 

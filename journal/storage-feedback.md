@@ -1,0 +1,51 @@
+# The garbage budget amplified stalls
+
+## Problem
+
+Steady runs of `mixed` differed by a factor of two, and were thought to meet a limit on the disk's bytes. All cluster figures are from a VM with 32 AMD EPYC vCPUs, journal-less ext4 with `discard` on a virtio disk,
+`dev up`, 512 clients and 2 GiB. **Each is one run, and the host took up to 5.6 vCPUs away.**
+
+## The disk limits syncs, not bytes
+
+Nine appenders overwrote files with `O_DIRECT` and `O_DSYNC`:
+
+| Bytes per write | 4 KiB | 32 KiB | 64 KiB | 256 KiB | 1 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Syncs/s | 20,000 | 19,100 | 16,000 | 9,200 to 9,900, for 60 s | 3,800 |
+| MB/s | 82 | 625 | 1,047 | 2,400 to 2,600; buffered 2,000 to 2,100 | 3,970 |
+
+Six writers of 64 KiB got 440 to 500 MB/s from new files, preallocated or not, and 730 to 840 from old ones. A prototype with only the I/O of `mixed` made 55,600 mutations/s with AIO, 51,400 with a buffered writer thread
+and 47,800 with a direct one. So AIO could gain at most a tenth, and [needs a cache](storage-fast-path.md#direct-io-does-not-pay). It stays out.
+
+## The feedback
+
+10 s after a warm-up of 20 s, before the change. "Paced" is [below](#not-kept-pacing-the-syncs).
+
+| Run | Mutations/s | p99 ms | Put, copied MB/s | Discarded MB/s | Storage syncs over 10 ms per second |
+| --- | --- | --- | --- | --- | --- |
+| Closed loop | 11,300 | 165 | 222, 224 | 91 | 79 |
+| The same | 20,400 | 85 | 374, 158 | 127 | 80 |
+| Paced at 1.5 ms | 16,400 | 82 | 295, 221 | 286 | 50 |
+| Paced at 3 ms | 24,200 | 44 | 448, 84 | 19 | 1 |
+| On tmpfs | 19,900 | 53 | 387, 125 | | 0 |
+| 16,000 offered | 13,300 | 4,272 | 183, 198 | 190 | 70 |
+| The same, paced at 1.5 ms | 16,000 | 25 | 310, 151 | 19 | 0 |
+
+The garbage beyond 1.5 times the data was four times the excess of the last 2 s of puts. So a dip of a tenth took away a fifth of the data's size. Compaction copied to free that much, the spares were deleted, and the puts went
+to new files, all of which deepened the dip.
+
+The budget is now the puts of the last 10 s, which is the period that the promise names. It starts above 0.39 of the data, ends at once below 0.36, and between those falls with a time constant of a minute.
+
+One store on an in-memory disk, under uniform overwrites that stop for 1.5 of every 10 s. c is the fraction overwritten in 10 s. A cell has the log bytes per byte put, the bytes of deleted files per byte put, and the peak log size over the data.
+
+| c | Before | The old slope, with the slow decay | **The last 10 s, with the slow decay** |
+| --- | --- | --- | --- |
+| 0.33 | 3.93, 0.29, 1.49 | 3.88, 0.28, 1.49 | 4.08, 0.23, 1.47 |
+| 0.37 | 3.14, 0.59, 1.85 | 2.03, 0.39, 1.94 | 1.66, 0.31, 1.97 |
+| 0.41 | 2.53, 0.75, 1.79 | 1.93, 0.77, 2.12 | 1.50, 0, 2.09 |
+| 0.57 | 1.79, 0.79, 2.35 | 1.29, 0, 2.55 | 1.34, 0, 2.45 |
+| 1.00 | 1.23, 0.45, 3.35 | 1.09, 0, 3.57 | 1.13, 0, 3.22 |
+
+**Where the bound of 1.5 applies, nothing has changed, so the goal of 2.5 device bytes per byte put is still missed there.** The [second log](tail-latency.md#compaction) is not built: its model gains 18% at best.
+
+## Not kept: pacing the syncs
