@@ -141,6 +141,7 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	liveBytes, usage := s.GetStats().LiveBytes, s.log.GetUsage()
 	s.mutex.Lock()
 	space, usedBytes := s.space, s.counters.usedBytes
+	s.space.roundUsedBytes = usedBytes
 	s.mutex.Unlock()
 	s.reclaimer.updatePutRate(space.putBytes)
 	otherBytes := space.indexBytes + space.ballastBytes + usage.ReserveFileBytes + minRetainedSpares*int64(s.options.SegmentSize)

@@ -151,3 +151,18 @@ func TestStallsOfHeavyLoadKeepGarbageBudgetAndSpares(t *testing.T) {
 		require.Less(t, measureLogBytes(), s.GetStats().LiveBytes*3/2, "the extra garbage has outlasted the load")
 	})
 }
+
+func TestDeletionOfMostDataStartsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		s := openStore(t, disk)
+		mustPut(t, s, newRange(1, 0, 50), newRange(2, 0, 10))
+		require.NoError(t, s.Close())
+		s = openStore(t, disk)
+		for _, r := range []Range{newRange(1, 0, 50), newRange(2, 0, 10)} {
+			mustApply(t, s, Delete, r)
+			time.Sleep(2 * spaceRefreshInterval)
+			require.Zero(t, s.GetStats().GarbageBytes, "after the deletion of %+v", r)
+		}
+	})
+}

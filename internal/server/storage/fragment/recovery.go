@@ -37,6 +37,7 @@ func (s *Store) recoverState() (err error) {
 	if err := s.markLostSegments(checkpoint); err != nil {
 		return err
 	}
+	s.space.roundUsedBytes = s.log.GetUsage().RecordBytes
 	return cmp.Or(s.measureIndex(), s.refreshSpace())
 }
 

@@ -41,6 +41,8 @@ type space struct {
 	recordLimitBytes int64
 	// unfreeableBytes is the garbage that the last round found too costly to free.
 	unfreeableBytes int64
+	// roundUsedBytes is the usedBytes at the start of the last round, or the size of the records at Open.
+	roundUsedBytes int64
 	// earlierPutBytes holds putBytes at the last two checks of the space monitor, oldest first.
 	earlierPutBytes [2]int64
 	// isDiskFull is set from a write's ENOSPC until the next measurement.

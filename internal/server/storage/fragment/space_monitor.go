@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Store) runSpaceMonitor(ctx context.Context) error {
-	for nextCheck := time.Now(); ; {
+	for openTime, nextCheck := time.Now(), time.Now(); ; {
 		if err := s.refreshSpace(); err != nil {
 			return err
 		}
@@ -22,6 +22,10 @@ func (s *Store) runSpaceMonitor(ctx context.Context) error {
 			nextCheck = time.Now().Add(spaceRefreshInterval)
 			s.mutex.Lock()
 			s.space.earlierPutBytes = [2]int64{s.space.earlierPutBytes[1], s.space.putBytes}
+			// Most of a drive that returns after a failure is deleted at once, and should not wait for the next round.
+			if s.counters.usedBytes < s.space.roundUsedBytes/2 && time.Since(openTime) >= spaceRefreshInterval {
+				s.reclaimNeeded.notify()
+			}
 			s.mutex.Unlock()
 			if err := s.manageSpace(); disk.LacksSpace(err) {
 				s.noteDiskFull()
