@@ -49,3 +49,16 @@ One store on an in-memory disk, under uniform overwrites that stop for 1.5 of ev
 **Where the bound of 1.5 applies, nothing has changed, so the goal of 2.5 device bytes per byte put is still missed there.** The [second log](tail-latency.md#compaction) is not built: its model gains 18% at best.
 
 ## Not kept: pacing the syncs
+
+A throwaway build started a storage server's writes at fixed intervals. The rows above cannot separate its effect from that of the discards. On 12 CPUs of a busy machine, at about 12,000/s on a new cluster,
+2 ms cut the syncs from 8,900 to 2,500 per second, the log's bytes from 436 to 342 MB/s, and the storage servers' CPU time from 316 to 270 µs (311 to 297 in another pair). The server's wait for a durable put rose from 1.6 to 2.5 ms.
+
+A second version needed no setting: a batch of n ≥ 4 records delayed the next write until 0.4 ms × √n after its own start. It was switched on in even seconds of one run:
+
+| Medians of the seconds | Paced | Not paced |
+| --- | --- | --- |
+| `small-write`, 16 clients | 4,800/s | 5,200/s |
+| `small-write`, 64 clients | 5,100/s | 6,700/s |
+| `mixed`, 512 clients | 10,500/s | 10,700/s |
+
+So it trades latency for CPU time, and costs a few clients more than it gains many.
