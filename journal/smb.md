@@ -34,7 +34,15 @@ The name goes when the deleting laptop's last handle closes. Waiting for the las
 ## Byte-range locks
 
 A laptop keeps Windows' stack of locks, and publishes the bytes that they cover. Windows' locks also bind reads and writes, so each one outside an own lock tests the shard's table.
-That is a quorum read, and is not atomic with the write. A lock around each write would be, for two more Raft commits. It was not built.
+That is a quorum read. At first it was not atomic with the write, which could so land inside a lock that was granted in between.
+
+| Option | Result |
+| --- | --- |
+| A lock around each write | Two more Raft commits per write, and a third party's `TryLock` would fail because of a mere write. |
+| **The commit names the version of the table that it has tested** | The table is in the shard of the contents, so there is no further round trip. No combiner can apply such a write. |
+| **A transient lock, for which others wait** | It replaces the version after two conflicts, because locks on unrelated bytes starved a distant writer. Named streams and feature level 2 always use it. |
+
+The test follows the upload, so an append is checked at its actual offset. The figures below precede these changes.
 
 Synced writes of 1-4,096 bytes, alternating on one cluster, on 4 processors of a machine with a load average of 27-39:
 

@@ -18,6 +18,8 @@ type Preconditions struct {
 	ResolveName content.NameResolver
 	// ModeGuard, if set, is that of the same file.
 	ModeGuard content.ModeGuard
+	// RangeGuard, if set, is that of one write or append to the same file.
+	RangeGuard content.RangeGuard
 	// LockScope selects the locks whose loss fails a mutation. If it is nil, all of the client's do.
 	LockScope lock.Scope
 }
@@ -32,6 +34,9 @@ func (v *Volume) Require(added Preconditions) *Volume {
 	derived.Store = derived.RequireOfContents(added.History, added.ResolveName)
 	if added.ModeGuard != nil {
 		derived.Store = derived.RequireMode(added.ModeGuard)
+	}
+	if added.RangeGuard != nil {
+		derived.Store = derived.RequireUnlockedRange(added.RangeGuard)
 	}
 	return &derived
 }

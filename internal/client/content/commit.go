@@ -26,7 +26,7 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 	if len(t.mutations) > 0 {
 		request.RequiredGeneration = t.file.selectRequiredGeneration(request.RequiredGeneration, supersedesEarlierCommits(request))
 	}
-	reply, err := t.sendCheckedCommit(ctx, request)
+	reply, err := t.sendLockCheckedCommit(ctx, request)
 	if err == nil && reply.Status == wire.CommitResponse_COMMITTED {
 		t.committedGeneration = reply.State.GetGeneration()
 		t.recordOwnCommit(request.RequiredGeneration, supersedesEarlierCommits(request))

@@ -60,6 +60,7 @@ type mutationChecks struct {
 	history     *WriteHistory
 	resolveName NameResolver
 	modeGuard   ModeGuard
+	rangeGuard  RangeGuard
 	// isBuffered is set by MarkBuffered.
 	isBuffered bool
 }

@@ -36,6 +36,9 @@ type transaction struct {
 	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
 	mode            modeCheck
+	// draftOffset is where the first mutation takes effect in the last draft. It and lockConflictCount are for a RangeGuard.
+	draftOffset       int64
+	lockConflictCount int
 	// requiredGeneration is that of the WriteHistory, and committedGeneration includes the applied operation, or is 0.
 	requiredGeneration, committedGeneration uint64
 
@@ -271,7 +274,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 			return nil, nil, err
 		}
 		if index == 0 {
-			request.SealedResult = sealResult(keys, t.operation.ID, m.kind, offset)
+			request.SealedResult, t.draftOffset = sealResult(keys, t.operation.ID, m.kind, offset), offset
 		}
 	}
 	results := make([]*wire.CombinedOperation, len(queued))

@@ -77,6 +77,11 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 
 // TestLock returns a lock that prevents query, or nil.
 func (m *Manager) TestLock(ctx context.Context, id format.FileID, query Lock) (*Conflict, error) {
+	return m.testLock(ctx, id, query, new(uint64))
+}
+
+// testLock is TestLock. If it returns neither a lock nor an error, observedVersion is that of the table that it has read.
+func (m *Manager) testLock(ctx context.Context, id format.FileID, query Lock, observedVersion *uint64) (*Conflict, error) {
 	if err := query.validate(); err != nil {
 		return nil, err
 	}
@@ -94,9 +99,13 @@ func (m *Manager) TestLock(ctx context.Context, id format.FileID, query Lock) (*
 			return conflict, err
 		}
 		err = locked.readTable(ctx)
+		*observedVersion = locked.remote.version
 		return locked.findRemoteConflict(sessionID, query), err
 	})
 }
+
+// isDefinite reports whether the caller is told of the lock. It waits for any other.
+func (c *Conflict) isDefinite() bool { return c.record == nil || !c.record.Tentative && !c.isTransient }
 
 // IsRemote reports whether the lock belongs to another session.
 func (c *Conflict) IsRemote() bool { return c.record != nil }
@@ -202,7 +211,7 @@ func (l *lockedFile) findLocalConflict(sessionID uint64, changes ...Lock) (*Conf
 			return nil, l.newLostError()
 		}
 		for _, held := range l.held {
-			if isLost || !held.hasSameOwner(change) && held.excludes(change) {
+			if isLost || !held.hasSameOwner(change) && !held.isTransient && !change.isTransient && held.excludes(change) {
 				return &Conflict{Lock: held, file: l.file, changed: l.changed}, nil
 			}
 		}
@@ -210,14 +219,15 @@ func (l *lockedFile) findLocalConflict(sessionID uint64, changes ...Lock) (*Conf
 	return nil, nil
 }
 
-// findRemoteConflict returns a lock of a tentative record only if no other prevents changes.
+// findRemoteConflict returns a lock that is not definite only if no other prevents changes.
 func (l *lockedFile) findRemoteConflict(sessionID uint64, changes ...Lock) (conflict *Conflict) {
 	for _, change := range changes {
 		for position, record := range l.remote.records {
-			locks := l.remote.locks[position]
-			if index := slices.IndexFunc(locks, change.getRemoteView().excludes); index >= 0 && record.Session != sessionID {
-				if conflict = (&Conflict{Lock: locks[index], file: l.file, record: record}); !record.Tentative {
-					return conflict
+			for _, held := range l.remote.locks[position] {
+				if record.Session != sessionID && change.getRemoteView().excludes(held) {
+					if conflict = (&Conflict{Lock: held, file: l.file, record: record}); conflict.isDefinite() {
+						return conflict
+					}
 				}
 			}
 		}

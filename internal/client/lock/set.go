@@ -47,6 +47,8 @@ type Lock struct {
 	// IsReacquirable lets a later session acquire the lock again, even if other clients have locked the file meanwhile.
 	// It has an effect only if all of the client's locks on the file have it.
 	IsReacquirable bool
+	// isTransient marks the lock of a WriteGuard. Other clients wait for it instead of reporting it, and its own ignores it.
+	isTransient bool
 	// isFreeze makes the lock exclude commits to the file instead of other locks.
 	isFreeze bool
 }
@@ -145,12 +147,15 @@ func (s lockSet) isDowngradedBy(change Lock) bool {
 }
 
 // A record is an array of encodedLock, big-endian. Entries of zeros pad it to a power of two, so its
-// size depends on no offset.
+// size depends on no offset. transientMarker follows the entry of a transient lock.
 type encodedLock struct {
 	Mode        Mode
 	IsFlock     bool
 	First, Last int64
 }
+
+// transientMarker is padding to earlier releases, which so take the lock for an ordinary one.
+var transientMarker = encodedLock{IsFlock: true}
 
 const (
 	encodedLockSize    = 18
@@ -160,15 +165,20 @@ const (
 )
 
 func encodeLocks(locks lockSet) ([]byte, error) {
-	if len(locks) > maxLockCount {
-		return nil, errcode.New(errcode.TooLarge, "client would hold %d locks on one file, expected at most %d", len(locks), maxLockCount)
-	}
-	entries := make([]encodedLock, 1<<bits.Len(uint(max(len(locks), minPaddedLockCount)-1)))
-	for index, held := range locks {
-		if !held.isFreeze {
-			entries[index] = encodedLock{held.getRemoteView().Mode, held.IsFlock, held.First, held.Last}
+	var entries []encodedLock
+	for _, held := range locks {
+		entry := encodedLock{held.getRemoteView().Mode, held.IsFlock, held.First, held.Last}
+		if held.isFreeze {
+			entry = encodedLock{}
+		}
+		if entries = append(entries, entry); held.isTransient {
+			entries = append(entries, transientMarker)
 		}
 	}
+	if len(entries) > maxLockCount {
+		return nil, errcode.New(errcode.TooLarge, "client would hold %d locks on one file, expected at most %d", len(entries), maxLockCount)
+	}
+	entries = append(entries, make([]encodedLock, 1<<bits.Len(uint(max(len(entries), minPaddedLockCount)-1))-len(entries))...)
 	return binary.Append(nil, binary.BigEndian, entries)
 }
 
@@ -183,6 +193,8 @@ func decodeLocks(record []byte) (lockSet, error) {
 		}
 		if held.Mode != Unlocked {
 			locks = append(locks, held)
+		} else if entry == transientMarker && len(locks) > 0 {
+			locks[len(locks)-1].isTransient = true
 		}
 	}
 	return locks, nil

@@ -56,7 +56,7 @@ func (l *lockedFile) resolveTentative(ctx context.Context, sessionID uint64, nex
 	}
 }
 
-// runUntilDefinite repeats step on a file while its conflict is a tentative record.
+// runUntilDefinite repeats step on a file while its conflict is a tentative record or a transient lock.
 func (m *Manager) runUntilDefinite(ctx context.Context, id format.FileID, step func(context.Context, *lockedFile) (*Conflict, error)) (*Conflict, error) {
 	for {
 		var conflict *Conflict
@@ -67,7 +67,7 @@ func (m *Manager) runUntilDefinite(ctx context.Context, id format.FileID, step f
 		if err != nil {
 			return nil, err
 		}
-		if conflict == nil || !conflict.record.GetTentative() {
+		if conflict == nil || conflict.isDefinite() {
 			return conflict, nil
 		}
 		if err := conflict.Wait(ctx); err != nil {

@@ -137,6 +137,11 @@ func (f *File) RequireName() *File {
 	return &File{f.ctx, (&Volume{tree: f.tree}).requireName(f.path), f.fileDescription}
 }
 
+// Require returns a view of f with its checks, except those that added sets.
+func (f *File) Require(added Checks) *File {
+	return &File{f.ctx, f.tree.Require(added), f.fileDescription}
+}
+
 // IgnoreName undoes RequireName.
 func (f *File) IgnoreName() *File { return &File{f.ctx, f.openedTree, f.fileDescription} }
 

@@ -67,6 +67,7 @@ type Locks interface {
 	CheckLocks(ctx context.Context, id format.FileID) error
 	HasLostLocks() bool
 	HasLocksOfHandle(id format.FileID, handle uint64) bool
+	NewWriteGuard(id format.FileID) *lock.WriteGuard
 	NewAuxiliaryManager() *lock.Manager
 	DeriveNamedID(id format.FileID, purpose, name string) format.FileID
 }

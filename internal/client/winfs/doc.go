@@ -3,7 +3,7 @@
 //
 //   - Names: share.go selects the volume or snapshot, path.go resolves a path, and fold.go ignores case.
 //   - open.go creates a Handle. The handles of one stream of one file share a node (node.go), which has their share
-//     modes (claims.go), byte-range locks (range_lock.go) and pending deletion (delete.go).
+//     modes (claims.go), byte-range locks (range_lock.go, range_access.go) and pending deletion (delete.go).
 //   - A Handle reads and writes (handle.go, stream.go), has attributes (info.go), is renamed (rename.go,
 //     ancestor.go), and lists and watches a directory (directory.go, watch.go).
 //

@@ -55,8 +55,8 @@ type Handle struct {
 // contents are the bytes of a file or a named stream. Each mutation is atomic and durable.
 type contents interface {
 	readAt(ctx context.Context, buffer []byte, offset int64) (int, error)
-	writeAt(ctx context.Context, data []byte, offset int64) error
-	append(ctx context.Context, data []byte) error
+	writeAt(ctx context.Context, data []byte, offset int64, guard writeGuard) error
+	append(ctx context.Context, data []byte, guard writeGuard) error
 	truncate(ctx context.Context, size int64) error
 	sync(ctx context.Context) error
 	close() error
@@ -72,13 +72,20 @@ func (c fileContents) readAt(ctx context.Context, buffer []byte, offset int64) (
 	return byteCount, err
 }
 
-func (c fileContents) writeAt(ctx context.Context, data []byte, offset int64) error {
-	_, err := c.file.WithContext(ctx).WriteAt(data, offset)
+func (c fileContents) writeAt(ctx context.Context, data []byte, offset int64, guard writeGuard) error {
+	file := c.file.WithContext(ctx)
+	// The guard would keep a write within the handle's own lock from being combined with others.
+	if isCovered, err := guard.checkOwnRanges(offset, int64(len(data))); err != nil {
+		return err
+	} else if !isCovered {
+		file = file.Require(vfs.Checks{RangeGuard: guard.checkCommit})
+	}
+	_, err := file.WriteAt(data, offset)
 	return err
 }
 
-func (c fileContents) append(ctx context.Context, data []byte) error {
-	_, err := c.file.WithContext(ctx).Append(data)
+func (c fileContents) append(ctx context.Context, data []byte, guard writeGuard) error {
+	_, err := c.file.WithContext(ctx).Require(vfs.Checks{RangeGuard: guard.checkCommit}).Append(data)
 	return err
 }
 
@@ -158,7 +165,7 @@ func (h *Handle) ReadAt(ctx context.Context, buffer []byte, offset uint64) (byte
 		if err := n.checkLocks(ctx); err != nil {
 			return err
 		}
-		return h.checkRangeAccess(ctx, Range{Offset: offset, Length: uint64(len(buffer))})
+		return h.checkReadAccess(ctx, Range{Offset: offset, Length: uint64(len(buffer))})
 	})
 	return byteCount, err
 }
@@ -166,28 +173,16 @@ func (h *Handle) ReadAt(ctx context.Context, buffer []byte, offset uint64) (byte
 // WriteAt is one atomic and durable mutation. It appends if offset is AppendOffset, or the handle lacks WriteData.
 func (h *Handle) WriteAt(ctx context.Context, data []byte, offset uint64) error {
 	return h.changeContents(ctx, writeAccess, func(n *node) error {
+		guard := writeGuard{h, n.inodes.NewWriteGuard(n.rangeTable)}
+		defer func() { _ = guard.cluster.Release(ctx) }() // The client completes a release that has timed out.
 		if offset == AppendOffset || h.access&WriteData == 0 {
-			return h.appendData(ctx, n, data)
+			return h.contents.append(ctx, data, guard)
 		}
 		if err := validateExtent(offset, len(data)); err != nil || len(data) == 0 {
 			return err
 		}
-		if err := h.checkRangeAccess(ctx, Range{Offset: offset, Length: uint64(len(data)), IsExclusive: true}); err != nil {
-			return err
-		}
-		return h.contents.writeAt(ctx, data, int64(offset))
+		return h.contents.writeAt(ctx, data, int64(offset), guard)
 	})
-}
-
-func (h *Handle) appendData(ctx context.Context, n *node, data []byte) error {
-	info, err := h.fetchInfo(ctx, n)
-	if err == nil {
-		err = h.checkRangeAccess(ctx, Range{Offset: uint64(info.Size), Length: uint64(len(data)), IsExclusive: true})
-	}
-	if err != nil {
-		return err
-	}
-	return h.contents.append(ctx, data)
 }
 
 // SetSize truncates or extends the file.

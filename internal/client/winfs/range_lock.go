@@ -196,26 +196,3 @@ func (h *Handle) Unlock(ctx context.Context, offset, length uint64) error {
 		return n.publishRanges(ctx, span)
 	})
 }
-
-// checkRangeAccess fails with FileLockConflict if a lock prevents reading accessed or, if that is exclusive, writing it.
-// Another client's lock is tested for, so it does not bind a write that is in progress when it is granted.
-func (h *Handle) checkRangeAccess(ctx context.Context, accessed Range) error {
-	if accessed.Length == 0 {
-		return nil
-	}
-	n, isCovered := h.node, false
-	for _, held := range n.ranges {
-		if held.preventsAccess(h, accessed) {
-			return ntstatus.FileLockConflict
-		}
-		isCovered = isCovered || held.Length > 0 && held.Offset <= accessed.Offset && accessed.getLast() <= held.getLast()
-	}
-	if isCovered || !n.isPublished {
-		return nil
-	}
-	conflict, err := n.inodes.TestLock(ctx, n.rangeTable, accessed.toClusterLock())
-	if conflict != nil && err == nil {
-		return ntstatus.FileLockConflict
-	}
-	return err
-}

@@ -132,13 +132,17 @@ func (s streamContents) describeStream(ctx context.Context, file namespace.Info)
 	return info, err
 }
 
-// editValue atomically gives the stream the size that getLayout returns, and copies data to the offset.
-func (s streamContents) editValue(ctx context.Context, data []byte, getLayout func(oldSize int64) (size, offset int64)) error {
+// editValue atomically gives the stream the size that getLayout returns, and copies data to the offset. guard is
+// used only if there is data.
+func (s streamContents) editValue(ctx context.Context, data []byte, guard writeGuard, getLayout func(oldSize int64) (size, offset int64)) error {
 	return s.node.inodes.UpdateExtendedAttributes(ctx, s.node.id, func(attributes map[string][]byte) error {
 		value, err := s.getValue(attributes)
 		size, offset := getLayout(int64(len(value)))
 		if size > maxStreamSize {
 			return ntstatus.FileSystemLimitation
+		}
+		if err == nil && len(data) > 0 {
+			err = guard.lockRange(ctx, offset, int64(len(data)))
 		}
 		edited := make([]byte, size)
 		copy(edited, value)
@@ -153,16 +157,16 @@ func (s streamContents) readAt(ctx context.Context, buffer []byte, offset int64)
 	return copy(buffer, value[min(offset, int64(len(value))):]), err
 }
 
-func (s streamContents) writeAt(ctx context.Context, data []byte, offset int64) error {
-	return s.editValue(ctx, data, func(oldSize int64) (int64, int64) { return max(oldSize, offset+int64(len(data))), offset })
+func (s streamContents) writeAt(ctx context.Context, data []byte, offset int64, guard writeGuard) error {
+	return s.editValue(ctx, data, guard, func(oldSize int64) (int64, int64) { return max(oldSize, offset+int64(len(data))), offset })
 }
 
-func (s streamContents) append(ctx context.Context, data []byte) error {
-	return s.editValue(ctx, data, func(oldSize int64) (int64, int64) { return oldSize + int64(len(data)), oldSize })
+func (s streamContents) append(ctx context.Context, data []byte, guard writeGuard) error {
+	return s.editValue(ctx, data, guard, func(oldSize int64) (int64, int64) { return oldSize + int64(len(data)), oldSize })
 }
 
 func (s streamContents) truncate(ctx context.Context, size int64) error {
-	return s.editValue(ctx, nil, func(int64) (int64, int64) { return size, 0 })
+	return s.editValue(ctx, nil, writeGuard{}, func(int64) (int64, int64) { return size, 0 })
 }
 
 func (streamContents) sync(context.Context) error { return nil }

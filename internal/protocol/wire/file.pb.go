@@ -136,7 +136,7 @@ func (x CommitResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CommitResponse_Status.Descriptor instead.
 func (CommitResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{14, 0}
+	return file_file_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // FileState describes the contents of a file at one generation.
@@ -920,8 +920,10 @@ type CommitRequest struct {
 	ExpectedFreezes *FreezeCount `protobuf:"bytes,25,opt,name=expected_freezes,json=expectedFreezes,proto3" json:"expected_freezes,omitempty"`
 	// If not 0, the version of Inode.attributes in which the writer has found no set-ID bit. The commit conflicts if
 	// FileRecord.mode_version is higher. It needs feature level 3.
-	AttributeVersion uint64         `protobuf:"varint,26,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
-	OwnLeases        *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
+	AttributeVersion uint64 `protobuf:"varint,26,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
+	// If set, the commit conflicts if another session has acquired a lock on the file since. It needs feature level 3.
+	LockCheck *LockCheck     `protobuf:"bytes,38,opt,name=lock_check,json=lockCheck,proto3" json:"lock_check,omitempty"`
+	OwnLeases *OwnReadLeases `protobuf:"bytes,40,opt,name=own_leases,json=ownLeases,proto3" json:"own_leases,omitempty"`
 	// Set only by the shard's leader, from feature level 2 on. The commit fails if the shard already references one
 	// of its blocks under the same write ID.
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
@@ -1095,6 +1097,13 @@ func (x *CommitRequest) GetAttributeVersion() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetLockCheck() *LockCheck {
+	if x != nil {
+		return x.LockCheck
+	}
+	return nil
+}
+
 func (x *CommitRequest) GetOwnLeases() *OwnReadLeases {
 	if x != nil {
 		return x.OwnLeases
@@ -1144,6 +1153,52 @@ func (x *CommitRequest) GetAllowTrashed() bool {
 	return false
 }
 
+// LockCheck names the copy of a file's lock table in which a writer has found no lock on its bytes.
+type LockCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in UpdateLocksRequest.
+	ObservedVersion uint64 `protobuf:"varint,1,opt,name=observed_version,json=observedVersion,proto3" json:"observed_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LockCheck) Reset() {
+	*x = LockCheck{}
+	mi := &file_file_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockCheck) ProtoMessage() {}
+
+func (x *LockCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_file_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockCheck.ProtoReflect.Descriptor instead.
+func (*LockCheck) Descriptor() ([]byte, []int) {
+	return file_file_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockCheck) GetObservedVersion() uint64 {
+	if x != nil {
+		return x.ObservedVersion
+	}
+	return 0
+}
+
 // FreezeCount is a value of FileRecord.freeze_count.
 type FreezeCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1154,7 +1209,7 @@ type FreezeCount struct {
 
 func (x *FreezeCount) Reset() {
 	*x = FreezeCount{}
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1221,7 @@ func (x *FreezeCount) String() string {
 func (*FreezeCount) ProtoMessage() {}
 
 func (x *FreezeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[11]
+	mi := &file_file_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1234,7 @@ func (x *FreezeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCount.ProtoReflect.Descriptor instead.
 func (*FreezeCount) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{11}
+	return file_file_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FreezeCount) GetCount() uint64 {
@@ -1204,7 +1259,7 @@ type EdgeChange struct {
 
 func (x *EdgeChange) Reset() {
 	*x = EdgeChange{}
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1271,7 @@ func (x *EdgeChange) String() string {
 func (*EdgeChange) ProtoMessage() {}
 
 func (x *EdgeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[12]
+	mi := &file_file_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1284,7 @@ func (x *EdgeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeChange.ProtoReflect.Descriptor instead.
 func (*EdgeChange) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{12}
+	return file_file_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EdgeChange) GetExpectedWriteId() []byte {
@@ -1270,7 +1325,7 @@ type CombinedOperation struct {
 
 func (x *CombinedOperation) Reset() {
 	*x = CombinedOperation{}
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1337,7 @@ func (x *CombinedOperation) String() string {
 func (*CombinedOperation) ProtoMessage() {}
 
 func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[13]
+	mi := &file_file_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1350,7 @@ func (x *CombinedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CombinedOperation.ProtoReflect.Descriptor instead.
 func (*CombinedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{13}
+	return file_file_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CombinedOperation) GetOperation() *OperationID {
@@ -1328,6 +1383,8 @@ type CommitResponse struct {
 	ActualFreezes *FreezeCount `protobuf:"bytes,25,opt,name=actual_freezes,json=actualFreezes,proto3" json:"actual_freezes,omitempty"`
 	// FileRecord.mode_version, for a CONFLICT with attribute_version.
 	ModeVersion uint64 `protobuf:"varint,26,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// Set for a CONFLICT with lock_check.
+	HasLaterLocks bool `protobuf:"varint,38,opt,name=has_later_locks,json=hasLaterLocks,proto3" json:"has_later_locks,omitempty"`
 	// For DUPLICATE, the generation of the file's last change of plaintext, which includes the operation.
 	AppliedGeneration uint64 `protobuf:"varint,40,opt,name=applied_generation,json=appliedGeneration,proto3" json:"applied_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1336,7 +1393,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1405,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[14]
+	mi := &file_file_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1418,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{14}
+	return file_file_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitResponse) GetStatus() CommitResponse_Status {
@@ -1420,6 +1477,13 @@ func (x *CommitResponse) GetModeVersion() uint64 {
 	return 0
 }
 
+func (x *CommitResponse) GetHasLaterLocks() bool {
+	if x != nil {
+		return x.HasLaterLocks
+	}
+	return false
+}
+
 func (x *CommitResponse) GetAppliedGeneration() uint64 {
 	if x != nil {
 		return x.AppliedGeneration
@@ -1465,7 +1529,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1541,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[15]
+	mi := &file_file_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1554,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{15}
+	return file_file_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitRequest) GetVolume() uint64 {
@@ -1605,7 +1669,7 @@ type QueuedOperation struct {
 
 func (x *QueuedOperation) Reset() {
 	*x = QueuedOperation{}
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1681,7 @@ func (x *QueuedOperation) String() string {
 func (*QueuedOperation) ProtoMessage() {}
 
 func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[16]
+	mi := &file_file_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1694,7 @@ func (x *QueuedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedOperation.ProtoReflect.Descriptor instead.
 func (*QueuedOperation) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{16}
+	return file_file_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QueuedOperation) GetOperation() *OperationID {
@@ -1689,7 +1753,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1765,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[17]
+	mi := &file_file_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1778,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{17}
+	return file_file_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitResponse) GetApplied() bool {
@@ -1805,7 +1869,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1881,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[18]
+	mi := &file_file_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1894,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{18}
+	return file_file_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetLease() uint64 {
@@ -1883,7 +1947,7 @@ type AwaitBatchRequest struct {
 
 func (x *AwaitBatchRequest) Reset() {
 	*x = AwaitBatchRequest{}
-	mi := &file_file_proto_msgTypes[19]
+	mi := &file_file_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1959,7 @@ func (x *AwaitBatchRequest) String() string {
 func (*AwaitBatchRequest) ProtoMessage() {}
 
 func (x *AwaitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[19]
+	mi := &file_file_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1972,7 @@ func (x *AwaitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitBatchRequest.ProtoReflect.Descriptor instead.
 func (*AwaitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{19}
+	return file_file_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AwaitBatchRequest) GetVolume() uint64 {
@@ -1949,7 +2013,7 @@ type AwaitBatchResponse struct {
 
 func (x *AwaitBatchResponse) Reset() {
 	*x = AwaitBatchResponse{}
-	mi := &file_file_proto_msgTypes[20]
+	mi := &file_file_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2025,7 @@ func (x *AwaitBatchResponse) String() string {
 func (*AwaitBatchResponse) ProtoMessage() {}
 
 func (x *AwaitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[20]
+	mi := &file_file_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2038,7 @@ func (x *AwaitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitBatchResponse.ProtoReflect.Descriptor instead.
 func (*AwaitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{20}
+	return file_file_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AwaitBatchResponse) GetNext() *Grant {
@@ -2006,7 +2070,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_file_proto_msgTypes[21]
+	mi := &file_file_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2082,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[21]
+	mi := &file_file_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2095,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{21}
+	return file_file_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaseRequest) GetVolume() uint64 {
@@ -2102,7 +2166,7 @@ type LeaseResponse struct {
 
 func (x *LeaseResponse) Reset() {
 	*x = LeaseResponse{}
-	mi := &file_file_proto_msgTypes[22]
+	mi := &file_file_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2178,7 @@ func (x *LeaseResponse) String() string {
 func (*LeaseResponse) ProtoMessage() {}
 
 func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_file_proto_msgTypes[22]
+	mi := &file_file_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2191,7 @@ func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseResponse) Descriptor() ([]byte, []int) {
-	return file_file_proto_rawDescGZIP(), []int{22}
+	return file_file_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseResponse) GetShouldYield() bool {
@@ -2214,7 +2278,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x92\b\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc5\b\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2235,7 +2299,9 @@ const file_file_proto_rawDesc = "" +
 	"\x04hole\x18\x0f \x01(\v2\x13.blindfs.BlockRangeR\x04hole\x12/\n" +
 	"\x13expected_generation\x18\x15 \x01(\x04R\x12expectedGeneration\x12?\n" +
 	"\x10expected_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\x0fexpectedFreezes\x12+\n" +
-	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x125\n" +
+	"\x11attribute_version\x18\x1a \x01(\x04R\x10attributeVersion\x121\n" +
+	"\n" +
+	"lock_check\x18& \x01(\v2\x12.blindfs.LockCheckR\tlockCheck\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
 	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12+\n" +
@@ -2243,7 +2309,9 @@ const file_file_proto_rawDesc = "" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +
-	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"#\n" +
+	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"6\n" +
+	"\tLockCheck\x12)\n" +
+	"\x10observed_version\x18\x01 \x01(\x04R\x0fobservedVersion\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +
@@ -2255,7 +2323,7 @@ const file_file_proto_rawDesc = "" +
 	"\rsealed_length\x18\x04 \x01(\fR\fsealedLength\"l\n" +
 	"\x11CombinedOperation\x122\n" +
 	"\toperation\x18\x01 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12#\n" +
-	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xa6\x04\n" +
+	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\"\xce\x04\n" +
 	"\x0eCommitResponse\x126\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1e.blindfs.CommitResponse.StatusR\x06status\x12#\n" +
 	"\rsealed_result\x18\x02 \x01(\fR\fsealedResult\x12%\n" +
@@ -2265,7 +2333,8 @@ const file_file_proto_rawDesc = "" +
 	"\x04next\x18\n" +
 	" \x01(\v2\x0e.blindfs.GrantR\x04next\x12;\n" +
 	"\x0eactual_freezes\x18\x19 \x01(\v2\x14.blindfs.FreezeCountR\ractualFreezes\x12!\n" +
-	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\x12-\n" +
+	"\fmode_version\x18\x1a \x01(\x04R\vmodeVersion\x12&\n" +
+	"\x0fhas_later_locks\x18& \x01(\bR\rhasLaterLocks\x12-\n" +
 	"\x12applied_generation\x18( \x01(\x04R\x11appliedGeneration\"m\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\r\n" +
@@ -2363,7 +2432,7 @@ func file_file_proto_rawDescGZIP() []byte {
 }
 
 var file_file_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_file_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_file_proto_goTypes = []any{
 	(RelayMode)(0),             // 0: blindfs.RelayMode
 	(CommitResponse_Status)(0), // 1: blindfs.CommitResponse.Status
@@ -2378,20 +2447,21 @@ var file_file_proto_goTypes = []any{
 	(*PinRequest)(nil),         // 10: blindfs.PinRequest
 	(*UnpinRequest)(nil),       // 11: blindfs.UnpinRequest
 	(*CommitRequest)(nil),      // 12: blindfs.CommitRequest
-	(*FreezeCount)(nil),        // 13: blindfs.FreezeCount
-	(*EdgeChange)(nil),         // 14: blindfs.EdgeChange
-	(*CombinedOperation)(nil),  // 15: blindfs.CombinedOperation
-	(*CommitResponse)(nil),     // 16: blindfs.CommitResponse
-	(*SubmitRequest)(nil),      // 17: blindfs.SubmitRequest
-	(*QueuedOperation)(nil),    // 18: blindfs.QueuedOperation
-	(*SubmitResponse)(nil),     // 19: blindfs.SubmitResponse
-	(*Grant)(nil),              // 20: blindfs.Grant
-	(*AwaitBatchRequest)(nil),  // 21: blindfs.AwaitBatchRequest
-	(*AwaitBatchResponse)(nil), // 22: blindfs.AwaitBatchResponse
-	(*LeaseRequest)(nil),       // 23: blindfs.LeaseRequest
-	(*LeaseResponse)(nil),      // 24: blindfs.LeaseResponse
-	(*OperationID)(nil),        // 25: blindfs.OperationID
-	(*OwnReadLeases)(nil),      // 26: blindfs.OwnReadLeases
+	(*LockCheck)(nil),          // 13: blindfs.LockCheck
+	(*FreezeCount)(nil),        // 14: blindfs.FreezeCount
+	(*EdgeChange)(nil),         // 15: blindfs.EdgeChange
+	(*CombinedOperation)(nil),  // 16: blindfs.CombinedOperation
+	(*CommitResponse)(nil),     // 17: blindfs.CommitResponse
+	(*SubmitRequest)(nil),      // 18: blindfs.SubmitRequest
+	(*QueuedOperation)(nil),    // 19: blindfs.QueuedOperation
+	(*SubmitResponse)(nil),     // 20: blindfs.SubmitResponse
+	(*Grant)(nil),              // 21: blindfs.Grant
+	(*AwaitBatchRequest)(nil),  // 22: blindfs.AwaitBatchRequest
+	(*AwaitBatchResponse)(nil), // 23: blindfs.AwaitBatchResponse
+	(*LeaseRequest)(nil),       // 24: blindfs.LeaseRequest
+	(*LeaseResponse)(nil),      // 25: blindfs.LeaseResponse
+	(*OperationID)(nil),        // 26: blindfs.OperationID
+	(*OwnReadLeases)(nil),      // 27: blindfs.OwnReadLeases
 }
 var file_file_proto_depIdxs = []int32{
 	4,  // 0: blindfs.LookupRequest.ranges:type_name -> blindfs.BlockRange
@@ -2401,39 +2471,40 @@ var file_file_proto_depIdxs = []int32{
 	2,  // 4: blindfs.LookupResponse.state:type_name -> blindfs.FileState
 	3,  // 5: blindfs.LookupResponse.extents:type_name -> blindfs.Extent
 	7,  // 6: blindfs.LookupResponse.blocks:type_name -> blindfs.SealedBlock
-	25, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
+	26, // 7: blindfs.PinRequest.operation:type_name -> blindfs.OperationID
 	9,  // 8: blindfs.UnpinRequest.pin:type_name -> blindfs.PinID
-	25, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
+	26, // 9: blindfs.CommitRequest.operation:type_name -> blindfs.OperationID
 	5,  // 10: blindfs.CommitRequest.read_set:type_name -> blindfs.BlockVersion
 	3,  // 11: blindfs.CommitRequest.extents:type_name -> blindfs.Extent
-	14, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
-	15, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
+	15, // 12: blindfs.CommitRequest.edge:type_name -> blindfs.EdgeChange
+	16, // 13: blindfs.CommitRequest.combined:type_name -> blindfs.CombinedOperation
 	0,  // 14: blindfs.CommitRequest.relay:type_name -> blindfs.RelayMode
 	4,  // 15: blindfs.CommitRequest.hole:type_name -> blindfs.BlockRange
-	13, // 16: blindfs.CommitRequest.expected_freezes:type_name -> blindfs.FreezeCount
-	26, // 17: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	25, // 18: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
-	1,  // 19: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
-	2,  // 20: blindfs.CommitResponse.state:type_name -> blindfs.FileState
-	4,  // 21: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
-	20, // 22: blindfs.CommitResponse.next:type_name -> blindfs.Grant
-	13, // 23: blindfs.CommitResponse.actual_freezes:type_name -> blindfs.FreezeCount
-	18, // 24: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
-	4,  // 25: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
-	0,  // 26: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
-	25, // 27: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
-	20, // 28: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
-	4,  // 29: blindfs.SubmitResponse.probe_block:type_name -> blindfs.BlockRange
-	2,  // 30: blindfs.SubmitResponse.refused_base:type_name -> blindfs.FileState
-	18, // 31: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
-	8,  // 32: blindfs.Grant.current:type_name -> blindfs.LookupResponse
-	13, // 33: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
-	20, // 34: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 16: blindfs.CommitRequest.expected_freezes:type_name -> blindfs.FreezeCount
+	13, // 17: blindfs.CommitRequest.lock_check:type_name -> blindfs.LockCheck
+	27, // 18: blindfs.CommitRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	26, // 19: blindfs.CombinedOperation.operation:type_name -> blindfs.OperationID
+	1,  // 20: blindfs.CommitResponse.status:type_name -> blindfs.CommitResponse.Status
+	2,  // 21: blindfs.CommitResponse.state:type_name -> blindfs.FileState
+	4,  // 22: blindfs.CommitResponse.fragmented_pages:type_name -> blindfs.BlockRange
+	21, // 23: blindfs.CommitResponse.next:type_name -> blindfs.Grant
+	14, // 24: blindfs.CommitResponse.actual_freezes:type_name -> blindfs.FreezeCount
+	19, // 25: blindfs.SubmitRequest.queued:type_name -> blindfs.QueuedOperation
+	4,  // 26: blindfs.SubmitRequest.range:type_name -> blindfs.BlockRange
+	0,  // 27: blindfs.SubmitRequest.relay:type_name -> blindfs.RelayMode
+	26, // 28: blindfs.QueuedOperation.operation:type_name -> blindfs.OperationID
+	21, // 29: blindfs.SubmitResponse.grant:type_name -> blindfs.Grant
+	4,  // 30: blindfs.SubmitResponse.probe_block:type_name -> blindfs.BlockRange
+	2,  // 31: blindfs.SubmitResponse.refused_base:type_name -> blindfs.FileState
+	19, // 32: blindfs.Grant.batch:type_name -> blindfs.QueuedOperation
+	8,  // 33: blindfs.Grant.current:type_name -> blindfs.LookupResponse
+	14, // 34: blindfs.Grant.ended_freezes:type_name -> blindfs.FreezeCount
+	21, // 35: blindfs.AwaitBatchResponse.next:type_name -> blindfs.Grant
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_file_proto_init() }
@@ -2443,14 +2514,14 @@ func file_file_proto_init() {
 	}
 	file_common_proto_init()
 	file_read_lease_proto_init()
-	file_file_proto_msgTypes[15].OneofWrappers = []any{}
+	file_file_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_proto_rawDesc), len(file_file_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,9 +50,9 @@ func (s *Server) handleCommit(call rpc.Call[wire.CommitResponse], request *wire.
 	if err == nil {
 		err = relay.ValidateBlocks(request)
 	}
-	if err == nil && (request.AllowOwnChanges || request.AllowTrashed || request.AttributeVersion != 0) && !s.features.HasLevelWithoutWaiting(format.FeatureLevel3) {
+	if err == nil && (request.AllowOwnChanges || request.AllowTrashed || request.AttributeVersion != 0 || request.LockCheck != nil) && !s.features.HasLevelWithoutWaiting(format.FeatureLevel3) {
 		// The client has seen the level before this server's replica has, and sends the request again.
-		err = errcode.New(errcode.Unavailable, "allow_own_changes, allow_trashed and attribute_version need feature level %d", format.FeatureLevel3)
+		err = errcode.New(errcode.Unavailable, "allow_own_changes, allow_trashed, attribute_version and lock_check need feature level %d", format.FeatureLevel3)
 	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()

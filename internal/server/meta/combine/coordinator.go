@@ -263,13 +263,13 @@ func (c *Coordinator) finishLease(key content.FileKey, held *lease, response *wi
 			return // The holder's next commit is redirected to the queue.
 		}
 		mustCheckName := held.owner != nil && response.GetActualFreezes() != nil
-		mustCheckMode := held.owner != nil && response.GetModeVersion() != 0
+		mustCheckModeOrLocks := held.owner != nil && (response.GetModeVersion() != 0 || response.GetHasLaterLocks())
 		// A frozen file refuses commits with a transient error, and overlapping freezes would do so for ever.
 		if q.lease == held && (mustCheckName || retry.IsTransient(err) && time.Since(held.grantedAt) > LeaseTimeout) {
 			held.delayFreezes()
 		}
 		switch status := response.GetStatus(); {
-		case mustCheckName || mustCheckMode || status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) ||
+		case mustCheckName || mustCheckModeOrLocks || status == wire.CommitResponse_NOT_RELAYED || errors.Is(err, errcode.StalePlacement) ||
 			errors.Is(err, errcode.StaleKeyEpoch) || retry.IsTransient(err):
 			// The holder repeats the commit. A successor would meet the same refusal, and each change of the holder
 			// costs the operations one of their few attempts.

@@ -15,6 +15,9 @@ func (s Shard) PrefetchCommit(reader kv.Reader, request *wire.CommitRequest) {
 		return
 	}
 	session.GetOutcome(reader, request.Operation)
+	if request.LockCheck != nil {
+		loadLockTable(reader, key)
+	}
 	f := s.loadFile(reader, key)
 	for _, e := range request.Extents {
 		end := min(e.FirstBlock+uint64(e.BlockCount), f.record.State.GetBlockCount())

@@ -31,7 +31,7 @@ import (
 
 const (
 	prefixVersion byte = 0x20 + iota
-	prefixTable
+	_                  // See content.MakeLockTableKey.
 	prefixSessionFile
 )
 
@@ -41,8 +41,6 @@ const maxTableBytes = 4 << 20
 // The outcomes of an update that applied. That of a refusal is empty.
 var resultStored, resultTentative = []byte{1}, []byte{2}
 
-func makeTableKey(file []byte) []byte { return slices.Concat([]byte{prefixTable}, file) }
-
 func makeSessionKey(id uint64, file []byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{prefixSessionFile}, id), file...)
 }
@@ -50,7 +48,7 @@ func makeSessionKey(id uint64, file []byte) []byte {
 // GetTable returns the table of a file, given as an encoded content.FileKey.
 func GetTable(reader kv.Reader, file []byte) (*wire.LockTable, error) {
 	table := new(wire.LockTable)
-	return table, table.UnmarshalVTUnsafe(reader.Get(makeTableKey(file)))
+	return table, table.UnmarshalVTUnsafe(reader.Get(content.MakeLockTableKey(file)))
 }
 
 // HasRecord reports whether a session's record on a file has sequence. It does not read the table.
@@ -121,9 +119,7 @@ func Update(tx kv.Writer, contents *content.Batch, request *wire.UpdateLocksRequ
 }
 
 func applyUpdate(tx kv.Writer, file []byte, table *wire.LockTable, request *wire.UpdateLocksRequest) (result []byte, err error) {
-	isStale := !request.Release && slices.ContainsFunc(table.Records, func(other *wire.LockRecord) bool {
-		return other.Session != request.Operation.Session && other.Version > request.ObservedVersion
-	})
+	isStale := !request.Release && content.HasLaterLocks(table, request.Operation.Session, request.ObservedVersion)
 	switch {
 	case !isStale:
 		return resultStored, storeRecord(tx, file, table, request, false)
@@ -183,12 +179,12 @@ func deleteRecord(tx kv.Writer, file []byte, table *wire.LockTable, sessionID ui
 
 func storeTable(tx kv.Writer, file []byte, table *wire.LockTable) error {
 	if len(table.Records) == 0 {
-		tx.Delete(makeTableKey(file))
+		tx.Delete(content.MakeLockTableKey(file))
 		return nil
 	}
 	value, err := table.MarshalVT()
 	if err == nil {
-		tx.Set(makeTableKey(file), value)
+		tx.Set(content.MakeLockTableKey(file), value)
 	}
 	return err
 }
