@@ -71,6 +71,9 @@ func (t *Tree) checkAncestryEntry(ctx context.Context, entry EntryCondition) err
 	if (err == nil) != (entry.Expected != nil) || err == nil && (info.ID != entry.Expected.ID || entry.ChangeIndex != 0 && info.ChangeIndex != entry.ChangeIndex) {
 		return newChangedEntryError(entry)
 	}
+	if entry.attributeVersion != 0 && info.AttributeVersion != entry.attributeVersion {
+		return newChangedEntryError(entry)
+	}
 	if entry.descendant != nil {
 		return t.checkDescendant(ctx, entry)
 	}

@@ -23,6 +23,8 @@ type EntryCondition struct {
 	Expected *Info
 	// ChangeIndex, if not 0, is the one that the inode must have.
 	ChangeIndex uint64
+	// attributeVersion, if not 0, is the one that the inode must have.
+	attributeVersion uint64
 	// descendant, if set, is a directory that must lie below the inode.
 	descendant []byte
 }
@@ -106,7 +108,7 @@ func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire
 		if err != nil {
 			return err
 		}
-		encoded := &wire.EntryCondition{Key: key, ChangeIndex: condition.ChangeIndex, Descendant: condition.descendant}
+		encoded := &wire.EntryCondition{Key: key, ChangeIndex: condition.ChangeIndex, AttributeVersion: condition.attributeVersion, Descendant: condition.descendant}
 		if condition.Expected != nil {
 			encoded.Child = condition.Expected.ID[:]
 		}

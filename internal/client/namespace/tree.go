@@ -46,6 +46,9 @@ type treeState struct {
 	spares        spareFiles
 	// vacantTargetCount is the number of consecutive calls of RecordWriteTarget for a vacant path.
 	vacantTargetCount atomic.Int64
+	// creationDirectories is by path. See creation_directory.go.
+	creationDirectories *lru.Cache[string, *CreationDirectory]
+	quotaCheck          atomic.Pointer[quotaCheck]
 }
 
 // NewTree returns the Tree of volume. contents, locks and leases must be those of the same volume.
@@ -61,6 +64,8 @@ func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manage
 		missCounts:     session.NewCache[format.FileID, uint64](maxRecentHints),
 		nameEpochs:     session.NewCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  session.NewCache[epochName, []byte](maxDirectoryHints),
+
+		creationDirectories: session.NewCache[string, *CreationDirectory](maxRecentHints),
 	}
 	state.root = &Tree{treeState: state, guard: guard, contents: contents}
 	return state.root

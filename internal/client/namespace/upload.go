@@ -44,10 +44,14 @@ func (t *Tree) RecordWriteTarget(isVacant bool) {
 	}
 }
 
-// StartPredictedUpload returns an Upload for NewInode, which the caller must close. It returns nil unless data is small
-// and the last writes of whole files have created them.
+// expectsCreation reports whether data is small and the last writes of whole files have created them.
+func (t *Tree) expectsCreation(data []byte) bool {
+	return len(data) <= maxPredictedUploadSize && t.vacantTargetCount.Load() >= minVacantTargetCount
+}
+
+// StartPredictedUpload returns an Upload for NewInode, which the caller must close, or nil if it expects no creation.
 func (t *Tree) StartPredictedUpload(ctx context.Context, data []byte) *Upload {
-	if len(data) == 0 || len(data) > maxPredictedUploadSize || t.vacantTargetCount.Load() < minVacantTargetCount {
+	if len(data) == 0 || !t.expectsCreation(data) {
 		return nil
 	}
 	client := t.volume.Client

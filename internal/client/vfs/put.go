@@ -37,6 +37,10 @@ type PutOptions struct {
 
 // WriteFile is like [os.WriteFile], but atomic: no reader sees the file empty or partly written.
 func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permissions fs.FileMode) error {
+	if isDone, err := v.tryPredictedCreation(ctx, path, data, permissions); isDone {
+		wrapPathError(ctx, "write", path, &err)
+		return err
+	}
 	return v.writeFile(ctx, path, data, permissions, v.resolve)
 }
 
@@ -60,6 +64,7 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 			return err
 		}
 		if !target.exists {
+			v.recordCreationTarget(path, target)
 			request := putRequest{PutOptions: PutOptions{NoReplace: true}, path: path, policy: followSymlink, newPermissions: permissions, upload: upload}
 			_, err = v.put(ctx, request, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {

@@ -543,9 +543,11 @@ type EntryCondition struct {
 	ChangeIndex uint64 `protobuf:"varint,3,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	// If set, a directory that must be the child or lie below it. Only the first condition of a request can have one.
 	// It needs feature level 2.
-	Descendant    []byte `protobuf:"bytes,4,opt,name=descendant,proto3" json:"descendant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Descendant []byte `protobuf:"bytes,4,opt,name=descendant,proto3" json:"descendant,omitempty"`
+	// If not 0, the version that the child's attributes must have. It needs feature level 3.
+	AttributeVersion uint64 `protobuf:"varint,5,opt,name=attribute_version,json=attributeVersion,proto3" json:"attribute_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EntryCondition) Reset() {
@@ -604,6 +606,13 @@ func (x *EntryCondition) GetDescendant() []byte {
 		return x.Descendant
 	}
 	return nil
+}
+
+func (x *EntryCondition) GetAttributeVersion() uint64 {
+	if x != nil {
+		return x.AttributeVersion
+	}
+	return 0
 }
 
 // InodeView joins an inode with its records in other keys and shards.
@@ -3202,14 +3211,15 @@ const file_namespace_proto_rawDesc = "" +
 	"EntryValue\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\fR\x05child\x12\x1f\n" +
 	"\vsealed_name\x18\x02 \x01(\fR\n" +
-	"sealedName\"\x8e\x01\n" +
+	"sealedName\"\xbb\x01\n" +
 	"\x0eEntryCondition\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\fR\x05child\x12!\n" +
 	"\fchange_index\x18\x03 \x01(\x04R\vchangeIndex\x12\x1e\n" +
 	"\n" +
 	"descendant\x18\x04 \x01(\fR\n" +
-	"descendant\"\xd8\x02\n" +
+	"descendant\x12+\n" +
+	"\x11attribute_version\x18\x05 \x01(\x04R\x10attributeVersion\"\xd8\x02\n" +
 	"\tInodeView\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12\x1f\n" +

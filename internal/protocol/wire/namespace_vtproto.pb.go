@@ -384,6 +384,11 @@ func (m *EntryCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttributeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Descendant) > 0 {
 		i -= len(m.Descendant)
 		copy(dAtA[i:], m.Descendant)
@@ -3048,6 +3053,9 @@ func (m *EntryCondition) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AttributeVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttributeVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5082,6 +5090,25 @@ func (m *EntryCondition) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Descendant = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeVersion", wireType)
+			}
+			m.AttributeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttributeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

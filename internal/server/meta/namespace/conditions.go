@@ -33,6 +33,9 @@ func (t treeReader) checkConditions(conditions []*wire.EntryCondition) error {
 		if actual := child.GetInode().GetChangeIndex(); condition.ChangeIndex != 0 && actual != condition.ChangeIndex {
 			return errcode.New(errcode.Conflict, "inode %x has change index %d, expected %d", condition.Child, actual, condition.ChangeIndex)
 		}
+		if actual := child.GetInode().GetAttributes().GetVersion(); condition.AttributeVersion != 0 && actual != condition.AttributeVersion {
+			return errcode.New(errcode.Conflict, "inode %x has attribute version %d, expected %d", condition.Child, actual, condition.AttributeVersion)
+		}
 		if len(condition.Descendant) > 0 {
 			if err := t.checkDescendant(format.FileID(condition.Descendant), condition.Child); err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,7 +94,8 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 			return nil, fmt.Errorf("create inode %x: %w", create.File, err)
 		}
 	}
-	if request.GetCreate().GetIsHeld() || request.GetRename().GetChangesSpelling() || len(request.GetResealName().GetPreviousSealedName()) > 0 {
+	if request.GetCreate().GetIsHeld() || request.GetRename().GetChangesSpelling() || len(request.GetResealName().GetPreviousSealedName()) > 0 ||
+		slices.ContainsFunc(request.Conditions, func(c *wire.EntryCondition) bool { return c.AttributeVersion != 0 }) {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
 			return nil, err
 		}
