@@ -154,7 +154,7 @@ func (i *Issuer) updateServers(ctx context.Context, excludedName string, update 
 	if err := pki.SaveRevocations(getAuthorityCertificatePath(i.directory), i.credentials.ListRevocations()); err != nil {
 		return nil, err
 	}
-	listTimeout := retry.GetAttemptTimeout(ctx).Duration / 3 // The rest is for the servers.
+	listTimeout := retry.GetAttemptTimeout(ctx, time.Now()).Duration / 3 // The rest is for the servers.
 	listContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	targets, err := i.listTargets(listContext)

@@ -3,90 +3,94 @@ package progress
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Timer is a timeout that progress postpones. Time that is credited to a Timer is also credited to those of its
 // enclosing contexts. It is safe for concurrent use, and the methods of a nil Timer do nothing.
 type Timer struct {
-	parent  *Timer
-	timeout time.Duration
-
-	mutex sync.Mutex
-	// The timeout counts from progressTime. creditTime is when that last advanced.
-	startTime, progressTime, creditTime time.Time
-	isStopped                           bool
+	parent       *Timer
+	timeout      time.Duration
+	creationTime time.Time
 	// extension is added to timeout.
-	extension time.Duration
+	extension atomic.Int64
+	// credits is nil until the first, which most calls never get.
+	credits   atomic.Pointer[timerCredits]
+	isStopped atomic.Bool
+}
+
+// timerCredits is the part of a Timer that progress changes.
+type timerCredits struct {
+	mutex sync.Mutex
+	State
 	// delayed is the channel of WatchDelay until it is signalled, or nil.
 	delayed  chan struct{}
 	maxDelay time.Duration
 }
 
-// getExpiryTime returns zero if the Timer is stopped or has no timeout.
-func (t *Timer) getExpiryTime() time.Time {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.timeout < 0 || t.isStopped {
-		return time.Time{}
+// lockCredits returns the credits with their mutex locked.
+func (t *Timer) lockCredits() *timerCredits {
+	if t.credits.Load() == nil {
+		t.credits.CompareAndSwap(nil, &timerCredits{State: State{StartTime: t.creationTime, ProgressTime: t.creationTime}})
 	}
-	return t.progressTime.Add(t.timeout + t.extension)
+	credits := t.credits.Load()
+	credits.mutex.Lock()
+	return credits
 }
 
-func (t *Timer) stop() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isStopped = true
+// getExpiryTime returns zero if the Timer is stopped or has no timeout.
+func (t *Timer) getExpiryTime() time.Time {
+	if t.timeout < 0 || t.isStopped.Load() {
+		return time.Time{}
+	}
+	return t.GetState().ProgressTime.Add(t.timeout + time.Duration(t.extension.Load()))
 }
 
 // WatchDelay returns a channel that delivers one value when Advance has credited maxDelay since the start. t must not be nil.
 func (t *Timer) WatchDelay(maxDelay time.Duration) <-chan struct{} {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.maxDelay, t.delayed = maxDelay, make(chan struct{}, 1)
-	return t.delayed
+	credits := t.lockCredits()
+	defer credits.mutex.Unlock()
+	credits.maxDelay, credits.delayed = maxDelay, make(chan struct{}, 1)
+	return credits.delayed
 }
 
 // Advance makes the timeout count from progressTime, unless it already counts from a later time.
 func (t *Timer) Advance(progressTime time.Time) {
-	if t == nil {
+	if t == nil || !progressTime.After(t.creationTime) {
 		return
 	}
-	t.mutex.Lock()
-	credit := progressTime.Sub(t.progressTime)
-	if credit <= 0 || t.isStopped {
-		t.mutex.Unlock()
+	credits := t.lockCredits()
+	credit := progressTime.Sub(credits.ProgressTime)
+	if credit <= 0 || t.isStopped.Load() {
+		credits.mutex.Unlock()
 		return
 	}
 	now := time.Now()
-	t.progressTime, t.creditTime = progressTime, now
-	if t.delayed != nil && progressTime.Sub(t.startTime) >= t.maxDelay {
-		t.delayed <- struct{}{}
-		t.delayed = nil
+	credits.ProgressTime, credits.CreditTime = progressTime, now
+	if credits.delayed != nil && progressTime.Sub(credits.StartTime) >= credits.maxDelay {
+		credits.delayed <- struct{}{}
+		credits.delayed = nil
 	}
-	t.mutex.Unlock()
+	credits.mutex.Unlock()
 	for outer := t.parent; outer != nil; outer = outer.parent {
-		outer.mutex.Lock()
-		outer.progressTime, outer.creditTime = outer.progressTime.Add(min(credit, now.Sub(outer.progressTime))), now
-		outer.mutex.Unlock()
+		credits = outer.lockCredits()
+		credits.ProgressTime, credits.CreditTime = credits.ProgressTime.Add(min(credit, now.Sub(credits.ProgressTime))), now
+		credits.mutex.Unlock()
 	}
 }
 
 // ExtendToNow excludes the time since the last progress from the timeout, for a call that has not been driven meanwhile. It is no progress.
-func (t *Timer) ExtendToNow() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.extension = time.Since(t.progressTime)
-}
+func (t *Timer) ExtendToNow() { t.extension.Store(int64(time.Since(t.GetState().ProgressTime))) }
 
 // Restart moves the start time to the last progress, for a call that has waited before the request that it sends next.
 func (t *Timer) Restart() {
 	if t == nil {
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.startTime = t.progressTime
+	credits := t.lockCredits()
+	defer credits.mutex.Unlock()
+	credits.StartTime = credits.ProgressTime
 }
 
 // State is a snapshot of a Timer.
@@ -103,7 +107,10 @@ func (t *Timer) GetState() State {
 	if t == nil {
 		return State{}
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return State{t.startTime, t.progressTime, t.creditTime}
+	if t.credits.Load() == nil {
+		return State{StartTime: t.creationTime, ProgressTime: t.creationTime}
+	}
+	credits := t.lockCredits()
+	defer credits.mutex.Unlock()
+	return credits.State
 }

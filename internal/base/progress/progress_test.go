@@ -26,7 +26,7 @@ func TestProgressPostponesEnclosingTimeouts(t *testing.T) {
 			time.Sleep(time.Second)
 			progress.GetTimer(derived).Advance(time.Now())
 		}
-		deadline, _ := progress.GetDeadline(derived)
+		deadline, _ := progress.GetDeadline(derived, time.Now())
 		require.Equal(t, 27*time.Second, deadline.Sub(start))
 		<-derived.Done()
 		require.Equal(t, 27*time.Second, time.Since(start))
@@ -78,7 +78,7 @@ func TestWaiterReturnsWhenTheParentEnds(t *testing.T) {
 			}
 			time.AfterFunc(time.Second, cancelParent)
 			start := time.Now()
-			waiter.Wait(ctx, progress.GetExpiryTime(ctx))
+			waiter.Wait(ctx, getExpiryTime(ctx))
 			require.Equal(t, time.Second, time.Since(start))
 			require.ErrorIs(t, ctx.Err(), context.Canceled)
 		})
@@ -104,10 +104,37 @@ func TestWaitAllocatesNothing(t *testing.T) {
 	defer waiter.Close()
 	allocationCount := testing.AllocsPerRun(100, func() {
 		ctx, cancel := progress.WithTimeout(parent, time.Hour)
-		progress.GetDeadline(ctx)
+		progress.GetDeadline(ctx, time.Now())
 		waiter.Signal()
-		waiter.Wait(ctx, progress.GetExpiryTime(ctx))
+		waiter.Wait(ctx, getExpiryTime(ctx))
 		cancel()
 	})
 	require.LessOrEqual(t, allocationCount, 2.0, "the context and its cancel function")
+}
+
+func getExpiryTime(ctx context.Context) time.Time {
+	expiryTime, _ := progress.CheckExpiry(ctx, time.Now())
+	return expiryTime
+}
+
+func TestWaiterReturnsWhenAnOuterContextEnds(t *testing.T) {
+	for _, isCanceled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			outer, cancelOuter := progress.WithTimeout(t.Context(), 2*time.Second)
+			defer cancelOuter()
+			unlimited, cancelUnlimited := progress.WithTimeout(outer, -1)
+			defer cancelUnlimited()
+			ctx, cancel := progress.WithTimeout(unlimited, time.Hour)
+			defer cancel()
+			expectedDuration, expectedErr := 2*time.Second, context.DeadlineExceeded
+			if isCanceled {
+				expectedDuration, expectedErr = time.Second, context.Canceled
+				time.AfterFunc(expectedDuration, cancelOuter)
+			}
+			start := time.Now()
+			progress.NewWaiter().Wait(ctx, getExpiryTime(ctx))
+			require.Equal(t, expectedDuration, time.Since(start))
+			require.ErrorIs(t, ctx.Err(), expectedErr)
+		})
+	}
 }

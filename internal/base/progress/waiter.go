@@ -12,7 +12,7 @@ const minWatchedWaitCount = 16
 // allocates nothing.
 type Waiter struct {
 	events chan struct{}
-	// timer is nil until a wait needs it.
+	// timer signals the Waiter. It is nil until a wait needs it.
 	timer *time.Timer
 	// All the goroutines that select on a context's channel contend for its lock. So a long-lived context, whose channel is
 	// watched, signals the Waiter instead, until stopWatch.
@@ -46,35 +46,41 @@ func (w *Waiter) DiscardSignal() {
 }
 
 // Wait returns after a signal, at wakeTime unless that is zero, or when ctx ends. It can also return earlier. The caller must
-// have found ctx.Err to be nil since the last Wait or DiscardSignal, and wakeTime must not follow GetExpiryTime(ctx) unless a
-// signal precedes that.
+// have found ctx.Err to be nil since the last Wait or DiscardSignal, and wakeTime must not follow the time from CheckExpiry unless
+// a signal precedes that.
 func (w *Waiter) Wait(ctx context.Context, wakeTime time.Time) {
-	if c := getExpiringContext(ctx); c != nil {
-		if c.replaceWaiter(nil, w) {
-			defer c.replaceWaiter(w, nil)
-			ctx = c.Context
-		} else {
-			ctx = c.getCancelable(false)
+	c, isOwn := ctx.(*Context)
+	switch {
+	case !isOwn:
+		w.receiveEvent(w.watchContext(ctx), wakeTime)
+	case c.timer.timeout < 0:
+		w.Wait(c.Context, wakeTime)
+	case c.waiter.CompareAndSwap(nil, w):
+		if c.err.Load() == nil {
+			w.Wait(c.Context, wakeTime)
 		}
+		c.waiter.Store(nil)
+	default:
+		w.Wait(c.getCancelable(false), wakeTime)
 	}
-	done := w.watchContext(ctx)
-	if done == nil && wakeTime.IsZero() {
-		<-w.events
-		return
-	}
-	var expiry <-chan time.Time
+}
+
+// receiveEvent takes a nil done if the context's end signals w.
+func (w *Waiter) receiveEvent(done <-chan struct{}, wakeTime time.Time) {
 	if !wakeTime.IsZero() {
 		if w.timer == nil {
-			w.timer = time.NewTimer(time.Until(wakeTime))
+			w.timer = time.AfterFunc(time.Until(wakeTime), w.Signal)
 		} else {
 			w.timer.Reset(time.Until(wakeTime))
 		}
 		defer w.timer.Stop()
-		expiry = w.timer.C
+	}
+	if done == nil {
+		<-w.events
+		return
 	}
 	select {
 	case <-w.events:
-	case <-expiry:
 	case <-done:
 	}
 }

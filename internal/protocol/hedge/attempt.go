@@ -47,7 +47,7 @@ func Send[Request, Response any](ctx context.Context, c *Call, target Target, me
 	*attempt = Attempt{Target: target, Number: c.AttemptCount, SendTime: time.Now(), Response: response, call: c}
 	timeout := rpc.Timeout{Duration: target.Timeout}
 	if target.Timeout == 0 {
-		timeout = retry.GetAttemptTimeout(ctx)
+		timeout = retry.GetAttemptTimeout(ctx, attempt.SendTime)
 	}
 	switch observer := (*attemptObserver)(attempt); {
 	case target.Proxy != "":

@@ -8,6 +8,7 @@ package hedge
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
@@ -38,20 +39,26 @@ type Call struct {
 	// AttemptCount is the Number of the last attempt.
 	AttemptCount int
 
-	pool         *rpc.Pool
-	policy       Policy
-	isFinished   bool
-	err          error
-	firstAttempt Attempt
-
-	mutex sync.Mutex
+	pool       *rpc.Pool
+	policy     Policy
+	isFinished bool
+	err        error
+	// handledCount is the number of results that Run has passed to the policy.
+	handledCount int
 	// waiter is nil outside Run.
-	waiter   *progress.Waiter
+	waiter atomic.Pointer[progress.Waiter]
+
+	mutex    sync.Mutex
 	hasEnded bool
 	// firstResult and lastResult are the queue of the ended attempts that the policy has not seen.
 	firstResult, lastResult *Attempt
 	isNextSuccessDeferred   bool
+
+	firstAttempt Attempt
 }
+
+// IsReusable reports whether no attempt refers to a Call whose Run has returned. It may then be zeroed for another.
+func (c *Call) IsReusable() bool { return c.handledCount == c.AttemptCount }
 
 // Start runs the first step, for a caller that has other work to do before Run or Abandon. No step runs until then.
 func (c *Call) Start(ctx context.Context, pool *rpc.Pool, policy Policy) {
@@ -66,13 +73,13 @@ func (c *Call) Abandon() { c.end() }
 func (c *Call) Run(ctx context.Context, pool *rpc.Pool, policy Policy) error {
 	waiter := pool.AcquireWaiter()
 	defer pool.ReleaseWaiter(waiter)
-	c.mutex.Lock()
-	c.pool, c.policy, c.waiter = pool, policy, waiter
-	c.mutex.Unlock()
+	c.pool, c.policy = pool, policy
+	c.waiter.Store(waiter)
 	defer c.end()
 	for isFirstStep := c.AttemptCount == 0; ; isFirstStep = false {
 		c.Schedule = timing.Schedule{Now: time.Now()}
 		for attempt := c.takeResult(); attempt != nil; attempt = c.takeResult() {
+			c.handledCount++
 			policy.HandleResult(ctx, attempt)
 			if attempt.releaseResponse(); c.isFinished { // Another attempt in flight keeps the Call, and must not keep the response.
 				return c.err
@@ -82,13 +89,14 @@ func (c *Call) Run(ctx context.Context, pool *rpc.Pool, policy Policy) error {
 		if deadline, ok := ctx.Deadline(); ok && !c.Now.Before(deadline) {
 			<-ctx.Done() // Its timer may run after that of an attempt, whose retry nobody would wait for.
 		}
-		if ctx.Err() != nil {
+		expiryTime, err := progress.CheckExpiry(ctx, c.Now)
+		if err != nil {
 			return policy.HandleTimeout(ctx)
 		}
 		if policy.Advance(ctx); c.isFinished {
 			return c.err
 		}
-		if expiryTime := progress.GetExpiryTime(ctx); !expiryTime.IsZero() {
+		if !expiryTime.IsZero() {
 			c.WakeAt(expiryTime)
 		}
 		if isFirstStep && c.AttemptCount > 0 && c.WakeTime.Sub(c.Now) > peer.MaxFirstEventDelay {
@@ -110,12 +118,7 @@ func (c *Call) DeferNextSuccess() {
 }
 
 // Wake causes a step, unless Run has returned. Any goroutine may call it once Run has begun.
-func (c *Call) Wake() {
-	c.mutex.Lock()
-	w := c.waiter
-	c.mutex.Unlock()
-	w.Signal()
-}
+func (c *Call) Wake() { c.waiter.Load().Signal() }
 
 // addResult returns the waiter that is due a signal, or nil. A goroutine that was woken under the mutex would block on it at once.
 func (c *Call) addResult(attempt *Attempt) *progress.Waiter {
@@ -134,10 +137,13 @@ func (c *Call) addResult(attempt *Attempt) *progress.Waiter {
 	if c.lastResult, c.isNextSuccessDeferred = attempt, false; isDeferred {
 		return nil
 	}
-	return c.waiter
+	return c.waiter.Load()
 }
 
 func (c *Call) takeResult() *Attempt {
+	if c.AttemptCount == 0 {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	attempt := c.firstResult
@@ -148,9 +154,12 @@ func (c *Call) takeResult() *Attempt {
 }
 
 func (c *Call) end() {
+	if c.waiter.Store(nil); c.IsReusable() {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.waiter, c.hasEnded = nil, true; c.firstResult != nil; c.firstResult = c.firstResult.next {
+	for c.hasEnded = true; c.firstResult != nil; c.firstResult = c.firstResult.next {
 		c.handleLateResultLocked(c.firstResult)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/progress"
@@ -69,33 +70,42 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 	if first.GetAddress() == "" {
 		return nil, "", errcode.New(errcode.InvalidArgument, "no metadata server address is configured")
 	}
-	r := &typedRouter[Request, Response]{method: method, router: router{
-		client: c, group: group, methodName: method.Name(), request: any(request).(rpc.Message), latency: c.getLatency(method.Name()),
-		first: first, startTime: time.Now(), isRetryDue: true, backoff: retry.Backoff{Initial: timing.Tick / 10, Max: 2 * timing.Tick},
-	}}
-	r.sender, r.inFlight = r, r.firstInFlight[:0]
+	r := routerPool.Get().(*router)
+	defer r.release()
+	r.client, r.group, r.methodName, r.request, r.latency = c, group, method.Name(), any(request).(rpc.Message), c.getLatency(method.Name())
+	r.first, r.startTime, r.isRetryDue, r.backoff = first, time.Now(), true, retry.Backoff{Initial: timing.Tick / 10, Max: 2 * timing.Tick}
+	r.sender, r.inFlight = methodSender[Request, Response]{method}, r.firstInFlight[:0]
 	if !first.GetHealth().Unresponsive {
 		r.preferred = first.GetAddress()
 	}
-	err := r.Run(ctx, c.pool, &r.router)
+	err := r.Run(ctx, c.pool, r)
 	if method.IsMutation() {
 		if err = r.copies.classifyMutationError(err); err == nil && !endsWithSession(request) {
 			c.hasMutated.Store(true)
 		}
 	}
 	response, _ := r.response.(*Response)
-	r.request, r.response = nil, nil // A copy in flight must not keep the messages.
 	return response, r.responder, err
 }
 
-// typedRouter adds the part of a router that depends on the types of the messages.
-type typedRouter[Request, Response any] struct {
-	router
+// methodSender is the part of a router that depends on the types of the messages.
+type methodSender[Request, Response any] struct {
 	method *rpc.Method[Request, Response]
 }
 
-func (r *typedRouter[Request, Response]) startAttempt(ctx context.Context, target hedge.Target) *hedge.Attempt {
-	return hedge.Send(ctx, &r.Call, target, r.method, any(r.request).(*Request))
+func (s methodSender[Request, Response]) startAttempt(ctx context.Context, r *router, target hedge.Target) *hedge.Attempt {
+	return hedge.Send(ctx, &r.Call, target, s.method, any(r.request).(*Request))
+}
+
+var routerPool = sync.Pool{New: func() any { return new(router) }}
+
+func (r *router) release() {
+	if !r.IsReusable() {
+		r.request, r.response = nil, nil // A copy in flight must not keep the messages.
+		return
+	}
+	*r = router{}
+	routerPool.Put(r)
 }
 
 // router is the hedge.Policy that decides where and when one Call sends copies of its request.
@@ -109,7 +119,7 @@ type router struct {
 	startTime  time.Time
 	first      *rpc.Endpoint
 	sender     interface {
-		startAttempt(context.Context, hedge.Target) *hedge.Attempt
+		startAttempt(context.Context, *router, hedge.Target) *hedge.Attempt
 	}
 	copies deliveries
 	// response is the final answer, from responder.
@@ -180,7 +190,7 @@ func (r *router) sendCopy(ctx context.Context, target hedge.Target) *hedge.Attem
 	if target.Address == r.first.GetAddress() {
 		target.Endpoint = r.first
 	}
-	return r.sender.startAttempt(ctx, target)
+	return r.sender.startAttempt(ctx, r, target)
 }
 
 // isFinal reports whether err is the call's result. A refused connection is final only if a majority of

@@ -1,7 +1,6 @@
 package peer_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +41,7 @@ func (c *connection) sendRequest(size int32) peer.Call {
 
 func (c *connection) runTick() peer.Actions {
 	c.now = c.now.Add(timing.Tick)
-	return c.RecordTick(c.now, slices.Values(c.calls))
+	return c.RecordTick(c.now, c.calls)
 }
 
 func TestSilentServerIsDetected(t *testing.T) {

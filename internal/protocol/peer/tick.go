@@ -2,7 +2,6 @@ package peer
 
 import (
 	"cmp"
-	"iter"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
@@ -78,8 +77,8 @@ func (a *Actions) HasEvent(call Call) bool {
 	return ageTicks == pingTicks || a.hasStatusChanged && (ageTicks > pingTicks || a.Status.Unresponsive)
 }
 
-// RecordTick advances the Monitor by timing.Tick. calls yields the calls in flight.
-func (m *Monitor) RecordTick(now time.Time, calls iter.Seq[Call]) Actions {
+// RecordTick advances the Monitor by timing.Tick. calls are those in flight.
+func (m *Monitor) RecordTick(now time.Time, calls []Call) Actions {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.tickCount++
@@ -121,8 +120,8 @@ func (m *Monitor) getCongestionTicks() int {
 }
 
 // getOverdueTicks returns how much longer than expected a call has taken, or the server has been silent.
-func (m *Monitor) getOverdueTicks(calls iter.Seq[Call]) (overdueTicks int, hasCalls bool) {
-	for call := range calls {
+func (m *Monitor) getOverdueTicks(calls []Call) (overdueTicks int, hasCalls bool) {
+	for _, call := range calls {
 		overdueTicks, hasCalls = max(overdueTicks, max(m.silentTicks, m.tickCount-call.startTick)-int(call.expectedTicks)), true
 	}
 	if !hasCalls {
@@ -147,8 +146,8 @@ func (m *Monitor) schedulePing(intervalTicks, overdueTicks int) bool {
 }
 
 // hasSlowTransfer reports whether a slow link can explain a silence.
-func (m *Monitor) hasSlowTransfer(calls iter.Seq[Call]) bool {
-	for call := range calls {
+func (m *Monitor) hasSlowTransfer(calls []Call) bool {
+	for _, call := range calls {
 		isUploading := call.RequestSize >= minTransitSize && !m.status.HasReceived(call.SendTime) && m.link.IsWAN()
 		if isUploading || m.status.GetProgressTime(call.SendTime).Sub(call.SendTime) >= timing.TransferPause {
 			return true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
@@ -45,8 +46,11 @@ type hedgedRead struct {
 	usualTargets [replicaCount]readTarget
 }
 
+var hedgedReadPool = sync.Pool{New: func() any { return new(hedgedRead) }}
+
 func (r *reader) newHedgedRead(request *wire.GetRequest) *hedgedRead {
-	h := &hedgedRead{reader: *r, request: request, blockCount: countBlocks(request.Ranges)}
+	h := hedgedReadPool.Get().(*hedgedRead)
+	h.reader, h.request, h.blockCount = *r, request, countBlocks(request.Ranges)
 	if h.targets = r.location.rankReplicas(h.usualTargets[:0], r.rotation); h.isLarge() {
 		for index, target := range h.targets {
 			h.targets[index].priorBytes = target.server.endpoint.GetStatus().ReceivedBytes
@@ -67,7 +71,11 @@ func (r *reader) readHedged(ctx context.Context, request *wire.GetRequest, verif
 	h.verify = verify
 	err = h.Run(ctx, r.client.pool, h)
 	r.restartDelay, h.verify = h.restartDelay, nil // An attempt in flight must not keep the caller's buffers.
-	return h.isIncomplete, err
+	if isIncomplete = h.isIncomplete; h.IsReusable() {
+		*h = hedgedRead{}
+		hedgedReadPool.Put(h)
+	}
+	return isIncomplete, err
 }
 
 func (h *hedgedRead) isLarge() bool { return h.blockCount >= largeTransferBlocks }

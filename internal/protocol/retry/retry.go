@@ -23,10 +23,10 @@ func IsTransient(err error) bool {
 }
 
 // GetAttemptTimeout returns the timeout of a request that is sent now under ctx.
-func GetAttemptTimeout(ctx context.Context) rpc.Timeout {
+func GetAttemptTimeout(ctx context.Context, now time.Time) rpc.Timeout {
 	timeout := rpc.Timeout{Duration: timing.MaxRequestLifetime, Timer: progress.GetTimer(ctx)}
-	if deadline, ok := progress.GetDeadline(ctx); ok {
-		timeout.Duration = min(max(time.Until(deadline), 1), timing.MaxRequestLifetime)
+	if deadline, ok := progress.GetDeadline(ctx, now); ok {
+		timeout.Duration = min(max(deadline.Sub(now), 1), timing.MaxRequestLifetime)
 	}
 	return timeout
 }

@@ -50,8 +50,14 @@ func (t *connTicker) runTicks() {
 	due := t.due
 	t.due = make([]*clientConn, 0, len(due))
 	t.mutex.Unlock()
+	hasReceived := false
 	for _, c := range due {
-		c.runTick()
+		hasReceived = c.runTick() || hasReceived
+	}
+	if hasReceived {
+		now, windows := time.Now(), &due[0].pool.windows
+		windows[Upload].handleActivity(now)
+		windows[Download].handleActivity(now)
 	}
 }
 
@@ -71,15 +77,17 @@ func (c *clientConn) scheduleTickLocked() {
 	}
 }
 
-func (c *clientConn) runTick() {
+// runTick reports whether the connection has received bytes since the last.
+func (c *clientConn) runTick() (hasReceived bool) {
 	c.mutex.Lock()
 	if c.failure.Load() != nil {
 		c.mutex.Unlock()
-		return
+		return false
 	}
 	now, conn := time.Now(), c.conn
-	actions := c.monitor.RecordTick(now, c.yieldCallsLocked)
-	expired, observers := c.updateCallsLocked(now, &actions)
+	var storage [4]peer.Call
+	actions := c.monitor.RecordTick(now, c.appendMonitoredCallsLocked(storage[:0]))
+	expired := c.updateCallsLocked(now, &actions)
 	if c.isTickScheduled = false; actions.NeedsTick {
 		c.scheduleTickLocked()
 	}
@@ -99,32 +107,22 @@ func (c *clientConn) runTick() {
 	case actions.NeedsPing:
 		c.sendPing()
 	}
-	if len(observers) > 0 {
-		c.pool.runCallbacks(func() {
-			for _, observer := range observers {
-				observer.HandleStatusChange()
-			}
-		})
-	}
-	if actions.HasReceived {
-		for direction := range c.pool.windows {
-			c.pool.windows[direction].handleActivity(now)
-		}
-	}
+	return actions.HasReceived
 }
 
-func (c *clientConn) yieldCallsLocked(yield func(peer.Call) bool) {
+func (c *clientConn) appendMonitoredCallsLocked(calls []peer.Call) []peer.Call {
 	for _, call := range c.calls.listCalls() {
-		if !call.method.isLongPoll && !yield(call.monitored) {
-			return
+		if !call.method.isLongPoll {
+			calls = append(calls, call.monitored)
 		}
 	}
+	return calls
 }
 
 // updateCallsLocked postpones the timeouts of the calls that the link delays, and unregisters the expired calls. It also
-// returns the observers that are due an event. A progress.Timer is credited as of its own start, so a call that
+// tells the observers that are due an event. A progress.Timer is credited as of its own start, so a call that
 // is retried for ever still times out.
-func (c *clientConn) updateCallsLocked(now time.Time, actions *peer.Actions) (expired []pendingCall, observers []CallObserver) {
+func (c *clientConn) updateCallsLocked(now time.Time, actions *peer.Actions) (expired []pendingCall) {
 	for callID, call := range c.calls.listCalls() {
 		if timer := call.timeout.Timer; actions.HasTransferred {
 			timer.Advance(actions.Status.GetProgressTime(timer.GetState().StartTime))
@@ -134,10 +132,10 @@ func (c *clientConn) updateCallsLocked(now time.Time, actions *peer.Actions) (ex
 			expired = append(expired, *call)
 			c.calls.removeCall(callID)
 		} else if actions.HasEvent(call.monitored) {
-			observers = append(observers, call.observer)
+			call.observer.HandleStatusChange()
 		}
 	}
-	return expired, observers
+	return expired
 }
 
 // isPeerKernelAlive reports whether the server's kernel has sent a TCP acknowledgement within period.

@@ -68,7 +68,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 		return nil, m.newContextError(ctx, address)
 	}
 	var timeout time.Duration
-	if deadline, ok := progress.GetDeadline(ctx); ok {
+	if deadline, ok := progress.GetDeadline(ctx, time.Now()); ok {
 		timeout = max(time.Until(deadline), 1)
 	}
 	response := new(Response)
@@ -123,7 +123,7 @@ type CallObserver interface {
 	// HandleResult runs exactly once. If err is nil, the response has been decoded.
 	HandleResult(err error)
 	// HandleStatusChange runs within peer.MaxFirstEventDelay of the start, and then whenever the server's health changes
-	// or it has answered a ping, while the request is in flight. The last one may follow HandleResult.
+	// or it has answered a ping, while the request is in flight. It precedes HandleResult, and must not use the Pool.
 	HandleStatusChange()
 }
 

@@ -161,14 +161,21 @@ func (p *Pool) startCall(conn *clientConn, call *pendingCall, request Message, t
 		return 0, err
 	}
 	h.callID = callID
-	if err := conn.sender.enqueue(h, request); err != nil {
+	isBatching, isSent := p.isBatching[call.method.serverRole].Load(), false
+	if !isBatching && callCount < coalesceCallCount {
+		isSent, err = conn.sender.trySendAlone(h, request)
+	}
+	if !isSent {
+		err = conn.sender.enqueue(h, request)
+	}
+	if err != nil {
 		if _, ok := conn.takeCall(callID); ok || callID == oneWayCallID {
 			return 0, err
 		}
 	}
-	if p.isBatching[call.method.serverRole].Load() {
+	if isBatching {
 		conn.addToBatch(h.payloadSize)
-	} else {
+	} else if !isSent {
 		conn.sender.flush(callCount)
 	}
 	return callID, nil

@@ -109,6 +109,28 @@ func (s *sender) enqueue(h header, payload Message) error {
 	return err
 }
 
+// trySendAlone is enqueue and flush for a small frame that nothing precedes, which then bypasses the queue. It does
+// nothing if isSent is false.
+func (s *sender) trySendAlone(h header, payload Message) (isSent bool, err error) {
+	frameSize := headerSize + h.payloadSize
+	if frameSize > coalesceSize || s.flushHook != nil {
+		return false, nil
+	}
+	s.mutex.Lock()
+	if s.writing || s.closed || len(s.queue) > 0 || s.nonblocking == nil {
+		s.mutex.Unlock()
+		return false, nil
+	}
+	s.writing = true
+	s.mutex.Unlock()
+	b := getBuffer(frameSize)
+	defer b.release()
+	if err = encodeFrame(b.data[:frameSize], h, payload); err != nil || s.tryWrite(b.data[:frameSize]) {
+		s.writeInline()
+	}
+	return true, err
+}
+
 // flush makes sure that the queue is written, without blocking. callCount is the number of calls in
 // flight whose frames may follow at once.
 func (s *sender) flush(callCount int) {
@@ -173,14 +195,22 @@ func (s *sender) writeInline() {
 			go s.writeBuffers(b)
 			return
 		}
-		isComplete, err := s.nonblocking.TryWrite(b.data)
-		if s.releaseBuffer(b); err != nil {
-			s.close()
-		} else if !isComplete {
-			go s.finishBlockedWrite()
+		isWriter := s.tryWrite(b.data)
+		if s.releaseBuffer(b); !isWriter {
 			return
 		}
 	}
+}
+
+// tryWrite does not block. If the connection takes only a part of data, a goroutine becomes the writer.
+func (s *sender) tryWrite(data []byte) (isStillWriter bool) {
+	isComplete, err := s.nonblocking.TryWrite(data)
+	if err != nil {
+		s.close()
+	} else if !isComplete {
+		go s.finishBlockedWrite()
+	}
+	return isComplete || err != nil
 }
 
 func (s *sender) finishBlockedWrite() {

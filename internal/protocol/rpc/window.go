@@ -75,9 +75,10 @@ type ActiveTransfer struct {
 // called with the ended context, and so supplies the error. run must not call RunTransfer.
 func (p *Pool) RunTransfer(ctx context.Context, description Transfer, timeout time.Duration, run func(context.Context) error) error {
 	if description.BlockCount == 0 {
-		ctx, cancel := progress.WithTimeout(ctx, timeout)
-		defer cancel()
-		return run(ctx)
+		limited := new(progress.Context)
+		limited.Initialize(ctx, timeout, time.Now())
+		defer limited.Cancel()
+		return run(limited)
 	}
 	t := p.newTransfer(ctx, description, timeout)
 	if !t.window.tryAdmit(t, true) {
@@ -121,7 +122,7 @@ func (p *Pool) newTransfer(ctx context.Context, description Transfer, timeout ti
 	if t.size > maxSmallTransferSize {
 		t.class = &w.classes[1]
 	}
-	t.Initialize(ctx, timeout)
+	t.Initialize(ctx, timeout, time.Now())
 	t.timer = progress.GetTimer(&t.Context)
 	return t
 }
@@ -149,7 +150,7 @@ func (w *window) tryAdmit(t *ActiveTransfer, mayQueue bool) bool {
 	defer w.mutex.Unlock()
 	class := t.class
 	if len(class.waiting) == 0 && w.hasRoomLocked(class) {
-		w.admitLocked(t)
+		w.admitLocked(t, t.timer.GetState().StartTime)
 		return true
 	}
 	if !mayQueue {
@@ -168,8 +169,8 @@ func (w *window) hasRoomLocked(class *transferClass) bool {
 	return class.activeBytes == 0 || class.activeBytes < w.rate.WindowSize
 }
 
-func (w *window) admitLocked(t *ActiveTransfer) {
-	t.measured = w.rate.BeginTransfer(time.Now())
+func (w *window) admitLocked(t *ActiveTransfer, now time.Time) {
+	t.measured = w.rate.BeginTransfer(now)
 	t.class.activeBytes += t.size
 	t.activeIndex, w.active = len(w.active), append(w.active, t)
 }
@@ -181,7 +182,7 @@ func (w *window) admitWaitingLocked() {
 			class.waiting[0], class.waiting = nil, class.waiting[1:]
 			t.timer.Advance(w.link.GetReceiveTime())
 			t.timer.Restart()
-			w.admitLocked(t)
+			w.admitLocked(t, time.Now())
 			close(t.admitted)
 		}
 	}
