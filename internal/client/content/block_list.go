@@ -1,6 +1,7 @@
 package content
 
 import (
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"slices"
 	"sort"
 	"sync"
@@ -69,6 +70,15 @@ var plaintextPool = sync.Pool{New: func() any { return new([format.BlockSize]byt
 type blockBuffers struct {
 	count   int
 	buffers [maxPooledBuffers]*[format.BlockSize]byte
+	// sealedCopy holds the last result of acquireCopyBuffer.
+	sealedCopy rpc.Buffer
+}
+
+// acquireCopyBuffer returns size arbitrary bytes, and invalidates its previous result.
+func (b *blockBuffers) acquireCopyBuffer(size int) []byte {
+	b.sealedCopy.Release()
+	b.sealedCopy = rpc.AcquireBuffer(size)
+	return b.sealedCopy.GetBytes()[:size]
 }
 
 // acquireBuffer returns a buffer that holds any earlier plaintext, so the caller must overwrite all of it.
@@ -94,5 +104,6 @@ func (b *blockBuffers) release() {
 	for _, buffer := range b.buffers[:b.count] {
 		plaintextPool.Put(buffer)
 	}
+	b.sealedCopy.Release()
 	*b = blockBuffers{}
 }

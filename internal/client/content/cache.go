@@ -35,23 +35,26 @@ type blockCache struct {
 	capacity int
 
 	mutex   sync.Mutex
-	entries map[blockKey]*cacheEntry
+	entries cacheIndex
 	// queues has the sentinel of each circular list. Its next is the newest entry.
 	queues  [queueCount]cacheEntry
 	lengths [queueCount]int
 }
 
 type cacheEntry struct {
-	previous, next *cacheEntry
-	queue          int
+	key          blockKey
+	nextInBucket *cacheEntry
 	// plaintext is nil in queueEvicted.
 	plaintext *[format.BlockSize]byte
 	writeID   format.WriteID
-	key       blockKey
+
+	hash           uint64
+	previous, next *cacheEntry
+	queue          int
 }
 
 func newBlockCache(capacityBytes int64) *blockCache {
-	c := &blockCache{capacity: max(int(capacityBytes/format.BlockSize), 1), entries: map[blockKey]*cacheEntry{}}
+	c := &blockCache{capacity: max(int(capacityBytes/format.BlockSize), 1)}
 	for queue := range c.queues {
 		sentinel := &c.queues[queue]
 		sentinel.previous, sentinel.next = sentinel, sentinel
@@ -98,11 +101,12 @@ func (c *blockCache) copyVersion(key blockKey, writeID format.WriteID, destinati
 func (c *blockCache) setBlock(key blockKey, writeID format.WriteID, plaintext []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[key]
+	entry := c.entries.findEntry(key)
 	if entry == nil || entry.plaintext == nil {
 		entry = c.addLocked(key, entry)
 	}
-	entry.writeID, *entry.plaintext = writeID, [format.BlockSize]byte(plaintext)
+	entry.writeID = writeID
+	copy(entry.plaintext[:], plaintext[:format.BlockSize])
 }
 
 // trim evicts all but keptCount blocks.
@@ -118,7 +122,7 @@ func (c *blockCache) trim(keptCount int) {
 }
 
 func (c *blockCache) findLocked(key blockKey) *cacheEntry {
-	if entry := c.entries[key]; entry != nil && entry.plaintext != nil {
+	if entry := c.entries.findEntry(key); entry != nil && entry.plaintext != nil {
 		return entry
 	}
 	return nil
@@ -146,7 +150,8 @@ func (c *blockCache) addLocked(key blockKey, entry *cacheEntry) *cacheEntry {
 		if entry = spare; entry == nil {
 			entry = new(cacheEntry)
 		}
-		entry.key, c.entries[key] = key, entry
+		entry.key = key
+		c.entries.addEntry(entry)
 	}
 	entry.plaintext = plaintext
 	c.linkLocked(entry, queue)
@@ -173,7 +178,7 @@ func (c *blockCache) evictLocked(capacity int, isForFrequent bool) (plaintext *[
 func (c *blockCache) removeOldestLocked(queue int) *cacheEntry {
 	oldest := c.queues[queue].previous
 	c.unlinkLocked(oldest)
-	delete(c.entries, oldest.key)
+	c.entries.removeEntry(oldest)
 	return oldest
 }
 

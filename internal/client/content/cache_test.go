@@ -62,7 +62,7 @@ func TestBlockCacheReturnsTheLastPlaintextOfEachKey(t *testing.T) {
 				require.Equal(t, capacity/2, cache.countBlocksLocked())
 			}
 			require.LessOrEqual(t, cache.countBlocksLocked(), capacity)
-			require.LessOrEqual(t, len(cache.entries), 2*capacity)
+			require.LessOrEqual(t, cache.entries.count, 2*capacity)
 		}
 		require.Greater(t, hitCount, 2000)
 	}

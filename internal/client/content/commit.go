@@ -74,9 +74,10 @@ func (f *file) sendCommit(ctx context.Context, op *session.Operation, request *w
 	if err := op.MarkSent(ctx); err != nil {
 		return nil, err
 	}
-	finishCommit := f.getOwnChanges().beginCommit(request)
+	changes := f.getOwnChanges()
+	pending := changes.beginCommit()
 	reply, err := f.callCommit(ctx, request)
-	finishCommit(reply)
+	changes.finishCommit(pending, request, reply)
 
 	isPlacementStale := errors.Is(err, errcode.StalePlacement)
 	if isPlacementStale {

@@ -35,9 +35,14 @@ func (r generationRun) includes(other generationRun) bool {
 type ownChanges struct {
 	mutex sync.Mutex
 	// runs have no foreign change. They are ascending, and no two are adjacent.
-	runs []generationRun
-	// pending has a channel for each commit that awaits its reply, which closes it.
-	pending []chan struct{}
+	runs    []generationRun
+	pending []*pendingCommit
+}
+
+// pendingCommit is a commit that awaits its reply. The mutex of its ownChanges guards it.
+type pendingCommit struct {
+	// finished is nil unless a caller waits for the reply, which closes it.
+	finished chan struct{}
 }
 
 func (s *Store) getOwnChanges(id format.FileID) *ownChanges {
@@ -48,24 +53,29 @@ func (f *file) getOwnChanges() *ownChanges {
 	return f.engine.ownChanges.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownChangesHint, func(*ownChanges) {})
 }
 
-// beginCommit precedes a commit. The returned function takes its reply, which may be nil.
-func (c *ownChanges) beginCommit(request *wire.CommitRequest) (finish func(*wire.CommitResponse)) {
-	finished := make(chan struct{})
+// beginCommit precedes a commit. finishCommit must follow.
+func (c *ownChanges) beginCommit() *pendingCommit {
+	commit := new(pendingCommit)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.pending = append(c.pending, finished)
-	return func(reply *wire.CommitResponse) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if state := reply.GetState(); reply.GetStatus() == wire.CommitResponse_COMMITTED && request.GetWriterSession() == request.Operation.Session {
-			run := generationRun{state.Generation - 1, state.Generation}
-			if state.WriterSession == request.Operation.Session {
-				run.previous = state.PreviousWriterGeneration
-			}
-			c.addRun(run)
+	c.pending = append(c.pending, commit)
+	return commit
+}
+
+// finishCommit takes the reply to request, which may be nil.
+func (c *ownChanges) finishCommit(commit *pendingCommit, request *wire.CommitRequest, reply *wire.CommitResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state := reply.GetState(); reply.GetStatus() == wire.CommitResponse_COMMITTED && request.GetWriterSession() == request.Operation.Session {
+		run := generationRun{state.Generation - 1, state.Generation}
+		if state.WriterSession == request.Operation.Session {
+			run.previous = state.PreviousWriterGeneration
 		}
-		c.pending = slices.DeleteFunc(c.pending, func(other chan struct{}) bool { return other == finished })
-		close(finished)
+		c.addRun(run)
+	}
+	c.pending = slices.DeleteFunc(c.pending, func(other *pendingCommit) bool { return other == commit })
+	if commit.finished != nil {
+		close(commit.finished)
 	}
 }
 
@@ -91,7 +101,13 @@ func (c *ownChanges) includesRun(expected generationRun) (isIncluded bool, pendi
 	if slices.ContainsFunc(c.runs, func(run generationRun) bool { return run.includes(expected) }) {
 		return true, nil
 	}
-	return false, slices.Clone(c.pending)
+	for _, commit := range c.pending {
+		if commit.finished == nil {
+			commit.finished = make(chan struct{})
+		}
+		pending = append(pending, commit.finished)
+	}
+	return false, pending
 }
 
 // noteEndedSessionRun records the newest run of state if an ended session of this client has made it. The next commit

@@ -16,7 +16,7 @@ func TestCombinedCommitIsOwnOnlyIfAllItsOperationsAre(t *testing.T) {
 			request.Combined = append(request.Combined, &wire.CombinedOperation{Operation: &wire.OperationID{Session: session}})
 		}
 		var changes ownChanges
-		changes.beginCommit(request)(&wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: &wire.FileState{Generation: 2}})
+		changes.finishCommit(changes.beginCommit(), request, &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: &wire.FileState{Generation: 2}})
 		isOwn, _ := changes.includesRun(generationRun{1, 2})
 		require.Equal(t, expected, isOwn, "sessions %v", sessions)
 	}

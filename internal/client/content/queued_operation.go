@@ -21,9 +21,9 @@ const (
 	mustExtendFlag = 0x40
 )
 
-// encodeMutation returns the plaintext of a queued operation. The padding makes its size depend only
+// getEncodedSize returns the size of the plaintext of a queued operation. The padding makes it depend only
 // on the number of blocks that a write touches, or that an append's data would fill.
-func encodeMutation(m *mutation) []byte {
+func (m *mutation) getEncodedSize() int {
 	var blockCount uint64
 	switch first, last := m.getBoundaryBlocks(); m.kind {
 	case kindWrite:
@@ -31,18 +31,21 @@ func encodeMutation(m *mutation) []byte {
 	case kindAppend:
 		blockCount = format.GetBlockCount(int64(len(m.data)))
 	}
-	encoded := make([]byte, queuedHeaderSize+blockCount*format.BlockSize)
+	return queuedHeaderSize + int(blockCount)*format.BlockSize
+}
+
+// encodeInto overwrites encoded, which has getEncodedSize bytes.
+func (m *mutation) encodeInto(encoded []byte) {
 	encoded[0] = byte(m.kind)
 	if m.mustExtend {
 		encoded[0] |= mustExtendFlag
 	}
 	binary.BigEndian.PutUint64(encoded[1:], uint64(m.offset))
 	binary.BigEndian.PutUint32(encoded[9:], uint32(len(m.data)))
-	copy(encoded[queuedHeaderSize:], m.data)
-	return encoded
+	clear(encoded[queuedHeaderSize+copy(encoded[queuedHeaderSize:], m.data):])
 }
 
-// decodeMutation parses the result of encodeMutation, which the mutation's data then aliases.
+// decodeMutation parses the result of encodeInto, which the mutation's data then aliases.
 func decodeMutation(encoded []byte) (mutation, error) {
 	if len(encoded) < queuedHeaderSize {
 		return mutation{}, errcode.New(errcode.Corrupt, "queued operation has %d bytes, expected at least %d", len(encoded), queuedHeaderSize)
@@ -76,7 +79,7 @@ func getCopyContext(id *wire.OperationID, combinerID uint64, copyNumber uint32) 
 }
 
 // sealCopy returns the transaction's only mutation, sealed for a combiner. That counts as a disclosure, unless it
-// replaces t.staleCopy: both then have one copy number, which the combiner drafts only once.
+// replaces t.staleCopy: both then have one copy number, which the combiner drafts only once. It invalidates the previous result.
 func (t *transaction) sealCopy(combinerID uint64) *wire.QueuedOperation {
 	id, copyNumber := t.operation.ID, t.staleCopy.GetCopyNumber()
 	if !t.hasStaleCopy(combinerID) {
@@ -84,7 +87,9 @@ func (t *transaction) sealCopy(combinerID uint64) *wire.QueuedOperation {
 		copyNumber = uint32(t.disclosures.count)
 	}
 	t.staleCopy = nil
-	sealed := t.file.GetKeys().SealMessage(seal.PurposeOperation, encodeMutation(&t.mutations[0]), getCopyContext(id, combinerID, copyNumber))
+	sealed := t.buffers.acquireCopyBuffer(t.mutations[0].getEncodedSize() + format.SealOverhead)
+	t.mutations[0].encodeInto(seal.GetPlaintextRange(sealed))
+	t.file.GetKeys().SealInPlace(seal.PurposeOperation, sealed, getCopyContext(id, combinerID, copyNumber))
 	return &wire.QueuedOperation{Operation: id, SealedOperation: sealed, CombinerId: combinerID, CopyNumber: copyNumber}
 }
 
@@ -93,10 +98,10 @@ func (t *transaction) hasStaleCopy(combinerID uint64) bool {
 	return combinerID != 0 && t.staleCopy.GetCombinerId() == combinerID && t.staleCopy.Operation == t.operation.ID
 }
 
-// openCopy authenticates a result of sealCopy for the given combiner.
+// openCopy authenticates a result of sealCopy for the given combiner, and decrypts it in place.
 func (f *file) openCopy(ctx context.Context, queued *wire.QueuedOperation, combinerID uint64) (m mutation, err error) {
 	err = f.UseKeys(ctx, func(keys *seal.FileKeys) error {
-		encoded, err := keys.OpenMessage(seal.PurposeOperation, queued.SealedOperation, getCopyContext(queued.Operation, combinerID, queued.CopyNumber))
+		encoded, err := keys.OpenInPlace(seal.PurposeOperation, queued.SealedOperation, getCopyContext(queued.Operation, combinerID, queued.CopyNumber))
 		if err == nil {
 			m, err = decodeMutation(encoded)
 		}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,10 @@ func FuzzDecodeMutation(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, decoded, again)
 	})
+}
+
+func encodeMutation(m *mutation) []byte {
+	encoded := bytes.Repeat([]byte{0xff}, m.getEncodedSize())
+	m.encodeInto(encoded)
+	return encoded
 }

@@ -70,9 +70,28 @@ func (f *FileKeys) SealMessage(purpose Purpose, plaintext, context []byte) []byt
 	return sealed
 }
 
+// GetPlaintextRange returns the part of a buffer for SealInPlace that the plaintext takes.
+func GetPlaintextRange(buffer []byte) []byte {
+	return buffer[headerSize : len(buffer)-chacha20poly1305.Overhead]
+}
+
+// SealInPlace turns buffer, whose GetPlaintextRange is set, into the result of SealMessage.
+func (f *FileKeys) SealInPlace(purpose Purpose, buffer, context []byte) {
+	f.seal(buffer, purpose, GetPlaintextRange(buffer), context)
+}
+
+// OpenInPlace is OpenMessage, and overwrites sealed unless the error is StaleKeyEpoch.
+func (f *FileKeys) OpenInPlace(purpose Purpose, sealed, context []byte) ([]byte, error) {
+	return f.openMessage(sealed[min(headerSize, len(sealed)):][:0], purpose, sealed, context)
+}
+
 // OpenMessage returns the plaintext of a value that SealMessage returned for purpose and context.
 func (f *FileKeys) OpenMessage(purpose Purpose, sealed, context []byte) ([]byte, error) {
-	plaintext, failure := f.open(nil, purpose, sealed, context)
+	return f.openMessage(nil, purpose, sealed, context)
+}
+
+func (f *FileKeys) openMessage(destination []byte, purpose Purpose, sealed, context []byte) ([]byte, error) {
+	plaintext, failure := f.open(destination, purpose, sealed, context)
 	if failure != nil {
 		return nil, errcode.New(failure.Code, "open %v of file %v: %s", purpose, f.file, failure.Message)
 	}

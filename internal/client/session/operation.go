@@ -195,7 +195,7 @@ func (c *Client) attemptOperation(ctx context.Context, shard uint32, guard Guard
 
 // GetSealContext returns the associated data that binds a message to an operation.
 func GetSealContext(id *wire.OperationID) []byte {
-	data := make([]byte, 0, 28)
+	data := make([]byte, 0, 40) // Callers append to it.
 	data = binary.BigEndian.AppendUint64(data, id.GetSession())
 	data = binary.BigEndian.AppendUint32(data, id.GetSlot())
 	data = binary.BigEndian.AppendUint64(data, id.GetSequence())
