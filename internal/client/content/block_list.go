@@ -1,12 +1,12 @@
 package content
 
 import (
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"slices"
 	"sort"
 	"sync"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 )
 
 // block is one decrypted version of a block. A block of a draft has no writeID.
