@@ -36,10 +36,11 @@ func TestVerifyPutAcceptsOnlyOriginAndDoesNotAllocate(t *testing.T) {
 	key := secret.DeriveKey(origin)
 	request.Origin = &wire.PutOrigin{Authenticator: key.ComputeAuthenticator(digest[:])}
 
-	actual, isValid := secret.VerifyPut(origin, request)
+	verifier := NewVerifier(secret)
+	actual, isValid := verifier.VerifyPut(origin, request)
 	require.True(t, isValid)
 	require.Equal(t, key.ComputeReceipt(request.Origin.Authenticator), actual[:])
-	_, isValid = secret.VerifyPut(rpc.Peer{Role: rpc.RoleClient, Name: "other"}, request)
+	_, isValid = verifier.VerifyPut(rpc.Peer{Role: rpc.RoleClient, Name: "other"}, request)
 	require.False(t, isValid)
-	require.Zero(t, testing.AllocsPerRun(10, func() { secret.VerifyPut(origin, request) }))
+	require.Zero(t, testing.AllocsPerRun(10, func() { verifier.VerifyPut(origin, request) }))
 }

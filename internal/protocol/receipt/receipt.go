@@ -7,9 +7,9 @@
 package receipt
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
@@ -23,9 +23,11 @@ const (
 	labelMemberKey
 	labelAuthenticator
 	labelReceipt
+	labelBlockKey
+	labelFastAuthenticator
 )
 
-// Secret is the root of one server process's keys, so the server stores nothing per client.
+// Secret is the root of one server process's keys, so the server can forget any of them.
 type Secret [sha256.Size]byte
 
 // NewSecret returns a random Secret.
@@ -35,30 +37,18 @@ func NewSecret() (secret Secret) {
 }
 
 // DeriveKey returns the key that the server shares with client.
-func (s *Secret) DeriveKey(client rpc.Peer) Key { return new(s.deriveKey(client))[:] }
-
-func (s *Secret) deriveKey(client rpc.Peer) [sha256.Size]byte {
+func (s *Secret) DeriveKey(client rpc.Peer) Key {
 	label := labelKey
 	if client.IsMember {
 		label = labelMemberKey
 	}
-	return computeMAC(s[:], label, append(append(make([]byte, 0, 128), byte(client.Role)), client.Name...))
-}
-
-// VerifyPut returns the receipt for a forwarded put, if its authenticator is that of origin.
-func (s *Secret) VerifyPut(origin rpc.Peer, request *wire.PutRequest) (receipt [sha256.Size]byte, isValid bool) {
-	key, digest := s.deriveKey(origin), hashPut(request)
-	authenticator := computeMAC(key[:], labelAuthenticator, digest[:])
-	if !hmac.Equal(authenticator[:], request.Origin.GetAuthenticator()) {
-		return receipt, false
-	}
-	return computeMAC(key[:], labelReceipt, authenticator[:]), true
+	return new(computeMAC(s[:], label, append([]byte{byte(client.Role)}, client.Name...)))[:]
 }
 
 // Key is shared by one client identity and one server process.
 type Key []byte
 
-// ComputeAuthenticator takes the result of HashPut.
+// ComputeAuthenticator takes the result of HashPut. From feature level 3 on, clients use ExpandedKey.AuthenticatePut.
 func (k Key) ComputeAuthenticator(digest []byte) []byte {
 	return new(computeMAC(k, labelAuthenticator, digest))[:]
 }
@@ -68,9 +58,10 @@ func (k Key) ComputeReceipt(authenticator []byte) []byte {
 	return new(computeMAC(k, labelReceipt, authenticator))[:]
 }
 
+var innerPad, innerToOuterPad = slices.Repeat([]byte{0x36}, sha256.BlockSize), slices.Repeat([]byte{0x36 ^ 0x5c}, sha256.BlockSize)
+
 // computeMAC returns HMAC-SHA-256 (RFC 2104) of label and message. crypto/hmac allocates five times for each key.
 func computeMAC(key []byte, label byte, message []byte) [sha256.Size]byte {
-	const innerPad, outerPad = 0x36, 0x5c
 	if len(key) > sha256.BlockSize {
 		digest := sha256.Sum256(key)
 		key = digest[:]
@@ -78,13 +69,9 @@ func computeMAC(key []byte, label byte, message []byte) [sha256.Size]byte {
 	var buffer [4 * sha256.BlockSize]byte
 	padded := buffer[:sha256.BlockSize]
 	copy(padded, key)
-	for index := range padded {
-		padded[index] ^= innerPad
-	}
+	subtle.XORBytes(padded, padded, innerPad)
 	inner := sha256.Sum256(append(append(padded, label), message...))
-	for index := range padded {
-		padded[index] ^= innerPad ^ outerPad
-	}
+	subtle.XORBytes(padded, padded, innerToOuterPad)
 	return sha256.Sum256(append(padded, inner[:]...))
 }
 
@@ -104,16 +91,19 @@ func CopyPut(request *wire.PutRequest) *wire.PutRequest {
 func HashPut(request *wire.PutRequest) []byte { return new(hashPut(request))[:] }
 
 func hashPut(request *wire.PutRequest) (digest [sha256.Size]byte) {
-	const lengthSize = 4
-	header := CopyPut(request)
-	header.SealedBlocks = nil
-	size := header.SizeVT()
-	encoded := slices.Grow(make([]byte, 0, 256), lengthSize+size)[:lengthSize+size]
-	binary.BigEndian.PutUint32(encoded, uint32(size))
-	_, _ = header.MarshalToSizedBufferVT(encoded[lengthSize:]) // No field can fail to encode.
 	hash := sha256.New()
-	hash.Write(encoded)
+	hash.Write(appendHeader(make([]byte, 0, 256), request))
 	hash.Write(request.SealedBlocks)
 	hash.Sum(digest[:0])
 	return digest
+}
+
+// appendHeader appends the size and the encoding of the fields that CopyPut copies, without the blocks.
+func appendHeader(buffer []byte, request *wire.PutRequest) []byte {
+	header := CopyPut(request)
+	header.SealedBlocks = nil
+	size := header.SizeVT()
+	buffer = slices.Grow(binary.BigEndian.AppendUint32(buffer, uint32(size)), size)
+	_, _ = header.MarshalToSizedBufferVT(buffer[len(buffer):][:size]) // No field can fail to encode.
+	return buffer[:len(buffer)+size]
 }

@@ -67,11 +67,19 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 		return
 	}
 	f := &forwardedPut{forwarderIndex: forwarderIndex, peerIndices: peerIndices, keys: keys}
-	request, digest := receipt.CopyPut(p.request), receipt.HashPut(p.request)
+	request, digest := receipt.CopyPut(p.request), []byte(nil)
+	if p.client.meta.GetCachedCluster().GetPlacement().GetFeatureLevel() < format.FeatureLevel3 {
+		digest = receipt.HashPut(request)
+	}
 	request.Forwards = make([]*wire.PutForward, 0, len(peerIndices))
 	for _, index := range peerIndices {
 		key := keys[index].key
-		authenticator := key.ComputeAuthenticator(digest)
+		var authenticator []byte
+		if digest == nil {
+			authenticator = key.AuthenticatePut(request)
+		} else {
+			authenticator = key.ComputeAuthenticator(digest)
+		}
 		f.expectedReceipts[index] = key.ComputeReceipt(authenticator)
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
 	}

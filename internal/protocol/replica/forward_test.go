@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -71,6 +72,30 @@ func TestOnlyValidReceiptsCountTowardQuorum(t *testing.T) {
 				require.ErrorIs(t, c.putFragment(t), test.expected)
 				require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countForwards))
 			})
+		})
+	}
+}
+
+// A storage server of feature level 2 refuses the authenticator of level 3, which has 24 bytes.
+func TestAuthenticatorFollowsLevelOfStorageServers(t *testing.T) {
+	for level, expectedSize := range map[uint32]int{format.FeatureLevel2: 32, format.FeatureLevel3: 24} {
+		runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+			c.enableForwarding(t)
+			c.moveGroup([]uint32{0, 1, 2}, nil)
+			var actualSize int
+			c.withLock(func() {
+				c.placement.FeatureLevel, c.placement.MetaFeatureLevel = level, format.FeatureLevel3
+				for index := range c.servers {
+					c.servers[index].computeReceipt = func(authenticator []byte) []byte {
+						actualSize = len(authenticator)
+						return nil
+					}
+				}
+			})
+			for range 2 { // The first put fetches the map.
+				require.NoError(t, c.putFragment(t))
+			}
+			c.withLock(func() { require.Equal(t, expectedSize, actualSize, "level %d", level) })
 		})
 	}
 }

@@ -29,7 +29,7 @@ const (
 // keySlot is what a client knows of one server's receipt key.
 type keySlot struct {
 	// key is nil unless one is cached.
-	key         receipt.Key
+	key         *receipt.ExpandedKey
 	incarnation uint64
 	arrivalTime time.Time
 	// fetch is nil unless a request is in flight.
@@ -37,7 +37,7 @@ type keySlot struct {
 }
 
 type receiptKey struct {
-	key         receipt.Key
+	key         *receipt.ExpandedKey
 	incarnation uint64
 }
 
@@ -184,7 +184,7 @@ func (c *Client) endKeyFetch(server *server, key *wire.ReceiptKey) (waiters []*h
 	defer c.mutex.Unlock()
 	slot := server.key
 	if key != nil {
-		slot.key, slot.incarnation, slot.arrivalTime = append(receipt.Key{}, key.Key...), key.Incarnation, time.Now()
+		slot.key, slot.incarnation, slot.arrivalTime = append(receipt.Key{}, key.Key...).Expand(), key.Incarnation, time.Now()
 	}
 	fetch := slot.fetch
 	slot.fetch = nil

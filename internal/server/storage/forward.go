@@ -126,7 +126,7 @@ func (p *putCall) authorizeForwarded(request *wire.PutRequest) {
 	s := p.server
 	// The gate may keep the name, which is borrowed.
 	p.origin = rpc.Peer{Role: rpc.Role(request.Origin.GetRole()), Name: strings.Clone(request.Origin.GetName()), IsMember: request.Origin.GetIsMember()}
-	if p.receipt, p.isForwarded = s.receiptSecret.VerifyPut(p.origin, request); !p.isForwarded {
+	if p.receipt, p.isForwarded = s.putVerifier.VerifyPut(p.origin, request); !p.isForwarded {
 		p.call.Reply(nil, errcode.New(errcode.PermissionDenied, "forwarded put has no authenticator of %.64q for this incarnation of server %q", p.origin.Name, s.config.Name))
 		return
 	}

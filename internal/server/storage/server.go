@@ -67,6 +67,7 @@ type Server struct {
 	// incarnation and receiptSecret are random, and last as long as the process.
 	incarnation   uint64
 	receiptSecret receipt.Secret
+	putVerifier   *receipt.Verifier
 
 	ctx       context.Context // ends when the server closes or fails
 	cancel    context.CancelFunc
@@ -159,6 +160,7 @@ func Start(config Config) (*Server, error) {
 	}
 	var connectionCount atomic.Uint32 // Peers bring most of the puts, so their connections are spread too.
 	s.rpcServer.SetExecutorSelector(func(rpc.Peer) *executor.Executor { return executors[connectionCount.Add(1)%uint32(len(executors))] })
+	s.putVerifier = receipt.NewVerifier(s.receiptSecret)
 	s.publishClusterID()
 	s.meta = metaclient.New(s.pool, config.MetaAddresses)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
