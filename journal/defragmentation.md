@@ -65,7 +65,7 @@ The price is that a client that exits within the minute leaves its pages. A log 
   bytes put. That is the cost that the minute avoids.
 
 Coverage counters show that the fault tests exercise it. Before that fix, 16 seeds of the simulation committed 200 merges and lost 49 to
-conflicts, and one chaos run 824 and 32. [Scale](../docs/scale.md#growth-on-a-running-cluster) has the current figures.
+conflicts, and one chaos run 824 and 32.
 
 ## Measuring the other bounds
 

@@ -80,7 +80,7 @@ good copies of every block. Only two calls failed, with `ErrOutcomeUnknown`, in 
 On one shared 32-core VM with four storage servers, `bench --workload small-write --data-size 512MiB --rate 2700` overwrites about
 0.3 of the data every 10 s. One server was paused for 25 s. `du` peaked at 1.94 times the live replicas while it caught up. From 25 s after
 its return it averaged 1.43, with a peak of 1.48. The ciphertext of a file that was truncated under this load had left all disks after 16 s.
-[Storage format](../docs/storage-format.md#disk-use-under-overwrites) gives the bound for any rate.
+[Storage format](../docs/storage-format.md#space) gives the bound for any rate.
 
 ## Speed on one machine
 

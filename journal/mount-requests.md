@@ -69,7 +69,7 @@ The kernel serializes the appends of one mount, so four mounts give a combiner b
 ## Workloads of applications
 
 `mountbench` gained `mailboxes`, `databases` and `documents`. Their mixes and sizes are guesses, and were not compared with traces of Dovecot or SQLite. These are three runs of 2 s on the quiet machine, with
-4 mounts, leases and a tree of 402 files, with the idle holds and before this round's changes to the servers. Every result was right.
+4 mounts, leases and a tree of 402 files, with the idle holds and before the servers had [executors](executors.md). Every result was right.
 
 | Work | blindfs |
 | --- | --- |

@@ -88,7 +88,7 @@ and names only the other peer. If that peer hangs, the forwarder withholds its a
 The client gave up on it after 200 ms, but counted its request as in flight, and no longer resends those. Each change was sound alone.
 
 The client now sends a late forwarder a direct put. `TestForwarderWithOneHungPeerDelaysPutBriefly` took 5 s on the virtual clock, and now at most 250 ms.
-On 80 servers, [two more hangs](../docs/scale.md#faults-under-load) then caused no such stall.
+On 80 servers, two more hangs then caused no such stall.
 
 Clients also stop forwarding while their puts take over 150 ms. That cost nothing measurable at saturation: 49,500, 52,600 and 52,000 mutations/s, against 49,300 and 52,100 with every small put forwarded.
 

@@ -103,5 +103,5 @@ The figures are in [members.md](../docs/members.md#scale). The setup created 150
 
 ## An interrupted `group sync`
 
-A tester interrupted one: the joiners were in the group, but lacked the keys of its walled volumes, and a repetition planned nothing. The plan now asks for each listed device whether it lacks a
+A test interrupted one: the joiners were in the group, but lacked the keys of its walled volumes, and a repetition planned nothing. The plan now asks for each listed device whether it lacks a
 key, and adds such a person again. That costs a request per device and group in every run, each of which walks the group's volumes. It has not been timed at the firm's size.

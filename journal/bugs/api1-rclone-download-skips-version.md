@@ -19,4 +19,4 @@ A time of whole seconds waits until it is 3 s old, because until then another up
 **Cost.** Such a listing takes up to 2 s longer, or 3 s after an upload; more if the cluster's clock is ahead. `rclone copy` of a file that was replaced twice a second took 2.0 to 3.0 s instead of 0.1 to 0.2 s, in four runs each.
 
 **Tests.** The three in `rclone_time_test.go` failed before. `TestRcloneNeverGetsTheCurrentSecond` expected an earlier time in the response; it now expects that the second has ended.
-The finder's script needs the first run to end within the second, which it no longer does. A variant that writes the second version after 0.75 s regardless copied it in 10 of 10 rounds, and in 0 of 10 before.
+The reproduction script needs the first run to end within the second, which it no longer does. A variant that writes the second version after 0.75 s regardless copied it in 10 of 10 rounds, and in 0 of 10 before.

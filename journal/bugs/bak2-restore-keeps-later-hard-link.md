@@ -19,5 +19,5 @@ fail with `ErrModified`.
 
 **Tests.** `TestRestoreSeparatesFilesThatWereLinkedLater`, `TestRestoredCopySharesNoHistory`, `TestRestoreKeepsHolesOfSmallFile`, `TestExtractReplacesDamagedFile`, `TestRestoreSparesDirectoryMovedOutOfTree`.
 
-The finder's script for bak4 writes to a restored volume, which now needs a new key first. A first copy that rotated one volume's key also passed on the old code, as a tester
+The reproduction script for bak4 writes to a restored volume, which now needs a new key first. A first copy that rotated one volume's key also passed on the old code, as a review
 noticed. A copy that rotates both fails there and passes now.

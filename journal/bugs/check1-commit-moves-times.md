@@ -5,7 +5,7 @@ Release 3236469 failed 3 of 4. Nothing is lost.
 
 **Cause.** A `stat` reports the time of the write while the batch is buffered, and the leader's time of the commit afterwards. git records its `fstat` from before `close`.
 
-**Attempt, built and not committed.** The mount kept the times that it had reported, for as long as the file had the next generation and the same size. The finder's script then passed, but:
+**Attempt, built and not committed.** The mount kept the times that it had reported, for as long as the file had the next generation and the same size. The reproduction script then passed, but:
 
 - A source that was written before its target, and committed without a `stat`, became newer than the target. A test of that order passed before, and failed with the attempt.
 - By reasoning, a combiner can put another client's overwrite into the same generation. This mount's times would then hide it from `rsync` and git, which turns an error into a silent omission.

@@ -4,7 +4,7 @@
 
 **Cause.** Each conflict checked the ancestry with one lookup after another, now within the single timeout of the change.
 
-**Fix.** The lookups run concurrently. The finder's script passes.
+**Fix.** The lookups run concurrently. The reproduction script passes.
 
 **Cost.** A check no longer stops at the first changed entry. On links of up to 1 Mbit/s, `rm -r` beside a move at 60 levels took 11 to 49 s instead of 9 to 15 s.
 

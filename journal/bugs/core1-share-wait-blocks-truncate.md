@@ -10,6 +10,6 @@
 
 **Rejected, reasoned only.** Ending the lease after every refusal, or for every write and truncate: each grant restarts a client's timeout, so two growing operations would take turns for ever.
 
-**Cost.** The truncate waits for the current request for a share, up to 5 s (3.9 s in the finder's script). Each truncate that overtakes an append costs it one of its drafts (known16).
+**Cost.** The truncate waits for the current request for a share, up to 5 s (3.9 s in the reproduction script). Each truncate that overtakes an append costs it one of its drafts (known16).
 
 **Test.** `TestTruncateOvertakesAppendsThatWaitForShare` (24 and 37 s before).

@@ -14,7 +14,7 @@ lasted for the 10 s of grace. A server now takes no group over from a leader tha
 
 **Rejected, reasoned only.** Longer fixed timeouts, or ones that double, would let a shard without a quorum delay the others' work on every network.
 
-**Cost.** While one server is distant, a shard without a quorum delays these steps by four round trips more. Under a new quota, the first appends took 7 to 9 s in one run of the finder's script, and 15 to 16 s in a later one on a busier machine.
+**Cost.** While one server is distant, a shard without a quorum delays these steps by four round trips more. Under a new quota, the first appends took 7 to 9 s in one run of the reproduction script, and 15 to 16 s in a later one on a busier machine.
 
 **Tests.** `TestQuotaIsDividedOverSlowLinks`, `TestDistantServerRejoins`, `TestDistantRunningServerIsNotReplaced`, `TestShardStaysWithNearbyLeader` and `TestTombstonesReachDistantShard`. The other users of `queryShard` have no test of their own.
 

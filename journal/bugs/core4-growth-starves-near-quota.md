@@ -11,6 +11,6 @@ fenced every shard, which made more small requests.
 enters the queue, and only that read refuses growth: blocks granted in the same batch may be for a copy of the same commit. Shards that did not answer it are not fenced, and none is if the growth
 cannot fit without them. The rule that keeps the limit is unchanged: a share falls only after a fence, and not below the usage at it.
 
-**Cost.** After a round of fences the next batch waits as long again, at most 250 ms, so that the commits can use their shares. In the finder's script the longest call now took 0.2 s in one run and 1 s in another.
+**Cost.** After a round of fences the next batch waits as long again, at most 250 ms, so that the commits can use their shares. In the reproduction script the longest call now took 0.2 s in one run and 1 s in another.
 
 **Test.** `TestGrowthNearQuotaDoesNotStarve`.

@@ -1,6 +1,6 @@
 # edge1, edge9: a write of repeating data lands past its range
 
-**Found by** a model following the other testers' leads. The checksum below was found while fixing it.
+**Found by** a model following up earlier findings. The checksum below was found while fixing it.
 
 **Symptom.** With `--write-back`, `dd bs=4M conv=notrunc` of zeros over a file of 1.5 MiB left 6 MiB, and erased another mount's record (edge1).
 A default mount did the same if the writer waited 1 s for a CPU (edge9).

@@ -1,6 +1,6 @@
 # edge2: a directory's rename publishes a file whose commit failed
 
-**Found by** a model following the other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** With `--write-back`, a shell wrote `staging/report` past the quota. After 25 s without a request, `staging` could replace `current`, with an empty report.
 

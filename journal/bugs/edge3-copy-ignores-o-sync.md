@@ -1,6 +1,6 @@
 # edge3: `copy_file_range` ignores `O_SYNC`
 
-**Found by** a model following the other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** With `--write-back`, a copy into a descriptor with `O_SYNC` returned, the mount was killed, and the file was empty.
 

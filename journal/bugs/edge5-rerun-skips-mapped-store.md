@@ -1,6 +1,6 @@
 # edge5: a rerun of `put -r` skipped a file that was changed through a mapping
 
-**Found by** a model following other testers' leads: a store, `put -r`, a second store into the same page, and another `put -r` left the first version.
+**Found by** a model following up earlier findings: a store, `put -r`, a second store into the same page, and another `put -r` left the first version.
 
 **Cause.** The record compares change times. The kernel sets them at the fault of a store into a clean page, and the page was still dirty.
 

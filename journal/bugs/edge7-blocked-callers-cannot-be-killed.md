@@ -1,6 +1,6 @@
 # edge7: with 1,024 blocked requests, no caller can be killed
 
-**Found by** a model following the other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** With the metadata servers paused and 1,100 threads in `pread`, `SIGKILL` ended no process that had a call on the mount.
 

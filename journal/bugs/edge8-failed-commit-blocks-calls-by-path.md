@@ -1,6 +1,6 @@
 # edge8: after `ENOSPC`, `truncate` and `rename` keep failing
 
-**Found by** a model following the other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** With `--write-back`, `fsync` reported a full quota. While that descriptor stayed open, nobody could truncate or rename the log, or its directory.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The grant of a lease carries the count, if no freeze is in progress, and the client checks its path under the lease. So only a freeze during that check and the upload conflicts.
 
-Combining these appends made the first script pass, because a round of the queue on loopback became shorter than the interval between freezes. The second finder added 20 ms.
+Combining these appends made the first script pass, because a round of the queue on loopback became shorter than the interval between freezes. A second reproduction added 20 ms.
 
 My first version changed nothing, because the handler copies a grant field by field when it adds relayed blocks.
 

@@ -12,7 +12,7 @@ page that the `READ` has locked. Only the limit of 100 probes ended this deadloc
 **Limit.** Until that eviction, a load from a page past the end gave zeros instead of `SIGBUS`. [Such a page is now refused](../mapping-rules.md#rule-4).
 The `READ` of a `sendfile` still fails with `EIO` after 100 probes, because its zeros would be returned as data.
 
-**Cost.** None. The slowest iteration of the tester's script fell to 0.5 s.
+**Cost.** None. The slowest iteration of the reproduction script fell to 0.5 s.
 
 **Test.** `testLoadsBesideTruncates`, after which the mount's log must show no failed request.
 

@@ -8,7 +8,7 @@ the data. Many small files expired the session, with its locks and pins (core1).
 **Cause.** Each call kept up to 32 MiB in flight, whatever the link carried. Every request had a fixed deadline, and a late one was sent to more
 servers, which slowed all the others. A session's renewals queued behind relayed commits.
 
-**Fix.** Three mechanisms, described in [the architecture](../../docs/architecture.md#slow-links):
+**Fix.** Three mechanisms:
 
 - One window per client and direction, sized by the measured rate.
 - Timeouts that leave out time on the link. Acknowledged bytes alone are no proof of progress, because a server with a hung disk acknowledges them too. So a

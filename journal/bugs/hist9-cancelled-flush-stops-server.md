@@ -8,4 +8,4 @@
 
 **Fix.** The listener ignores that error, and Pebble sees a failed `statfs` as unsupported, so it keeps its last result.
 
-**Test.** `TestOnlyLastingBackgroundErrorsAreFatal`. It passes the cancellation to the listener directly; only the finder's script produces the race itself.
+**Test.** `TestOnlyLastingBackgroundErrorsAreFatal`. It passes the cancellation to the listener directly; only the reproduction script produces the race itself.

@@ -4,4 +4,4 @@
 
 **Cause.** The second release's `backup confirm` starts no key epoch, and removes the suspension by which the upgrade finds the volume.
 
-**Fix.** The step now includes `volume rekey V --rotate`, with which the finder's script passes. It is a change of the document alone, so it has no test.
+**Fix.** The step now includes `volume rekey V --rotate`, with which the reproduction script passes. It is a change of the document alone, so it has no test.

@@ -6,6 +6,6 @@
 
 **Cause and fix.** Its temporary snapshot counted as a step that had taken effect, and no longer does.
 
-The tester also reported that `revoke-admin` exits with 6 when a server has not confirmed it. That is intended: the revocation has applied, so 5 was wrong.
+The report also said that `revoke-admin` exits with 6 when a server has not confirmed it. That is intended: the revocation has applied, so 5 was wrong.
 
 **Test.** `TestFailedBackupExitsWith5`.

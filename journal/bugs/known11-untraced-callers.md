@@ -1,6 +1,6 @@
 # known11, known3, known12, known39-rename: callers that the mount may not trace
 
-**Found by** the mount's developers, who documented them as limits. A model testing those limits reproduced each on unchanged programs.
+**Found by** the models that wrote the mount, which documented them as limits. A model testing those limits reproduced each on unchanged programs.
 
 **Symptom.** On a mount without the right to trace, `bash` lost a record after `copytruncate`, and `--write-back` lost a batch at `close` (known11).
 Of 11 reads of 2 MiB, 6 mixed two generations, as did about a quarter of those through `io_submit` on root's mount (known3). Appends of 2 MiB were

@@ -1,6 +1,6 @@
 # Refused commits reveal the size of an append (open)
 
-**Found by** the developer of [the limit on drafts](../length-oracle.md), which describes the cause. `TestRepeatedAppendDoesNotRevealTheRecordSize` shows it as an expected failure.
+**Found by** the model that wrote [the limit on drafts](../length-oracle.md), which describes the cause. `TestRepeatedAppendDoesNotRevealTheRecordSize` shows it as an expected failure.
 
 ## The attempt
 
@@ -21,7 +21,7 @@ report such a file as corrupt, and feature levels do not cover clients. It was n
 
 ## Review of the uncounted uploads
 
-A developer who had not written `deferred_disclosure.go` read it against the limit, and found no further disclosure. The drafts of an append of `k` whole blocks have
+A model that had not written `deferred_disclosure.go` read it against the limit, and found no further disclosure. The drafts of an append of `k` whole blocks have
 `k + 1` or `k + 2` blocks. A prefix has 2 fewer than the last counted draft, so it is a function of what servers have seen, and it never includes the edge block. Whether
 to defer depends only on that count, the number of attempts and the lease. An append thus makes up to 38 attempts, of which 6 reveal a bit.
 

@@ -1,6 +1,6 @@
 # An aligned write after a truncate reveals the length (open)
 
-**Found by** the developer of [the rule for aligned lengths](../aligned-lengths.md). `TestWriteAfterTruncateHidesAlignedLength` shows it as an expected failure.
+**Found by** the model that wrote [the rule for aligned lengths](../aligned-lengths.md). `TestWriteAfterTruncateHidesAlignedLength` shows it as an expected failure.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # The number of reads reveals the length (partly fixed)
 
-**Found by** the developer of [the rule for aligned lengths](../aligned-lengths.md).
+**Found by** the model that wrote [the rule for aligned lengths](../aligned-lengths.md).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Equal records reveal a log's length (open)
 
-**Found by** the developer who [measured padding](../record-size-inference.md) under a limit of 10% on its cost. `TestEqualRecordsDoNotRevealTheLength` shows it as an expected failure.
+**Found by** the model that [measured padding](../record-size-inference.md) under a limit of 10% on its cost. `TestEqualRecordsDoNotRevealTheLength` shows it as an expected failure.
 
 ## No padding hides it, at any cost
 

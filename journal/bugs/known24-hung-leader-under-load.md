@@ -1,6 +1,6 @@
 # known24: a hung or unreachable leader delays calls by 9 to 21 s (not reproduced)
 
-**Found by** the [run on 110 machines](../../docs/scale.md#faults-under-load), at an offered 40,000 mutations/s. The remaining metadata servers were overloaded there.
+**Found by** the run on 110 machines, at an offered 40,000 mutations/s. The remaining metadata servers were overloaded there.
 
 **Attempt.** Three metadata and four storage servers ran with `GOMAXPROCS=1` on one overloaded machine. 256 clients ran `mixed` in a closed loop for 20 s, once for each row.
 

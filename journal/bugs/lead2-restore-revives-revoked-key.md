@@ -1,6 +1,6 @@
 # lead2: a restore revived a revoked member's key
 
-**Found by** a model following other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** A member who joined after a backup and was revoked before the restore could decrypt data written after it.
 

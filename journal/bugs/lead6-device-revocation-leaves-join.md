@@ -1,6 +1,6 @@
 # lead6: revoking a device left its pending join
 
-**Found by** a model following other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** After `member revoke --device laptop --all-volumes`, an approval in another volume admitted that laptop.
 

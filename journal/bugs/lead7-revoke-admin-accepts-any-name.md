@@ -1,6 +1,6 @@
 # lead7: `revoke-admin` of a mistyped name looked like a success
 
-**Found by** a model following other testers' leads.
+**Found by** a model following up earlier findings.
 
 **Symptom.** `revoke-admin Bob` printed nothing, and `bob` kept his access.
 

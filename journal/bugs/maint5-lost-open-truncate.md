@@ -21,5 +21,5 @@ found the handle only with `--write-back`. The SDK truncated before it created t
 
 **Found by** a model testing the mount. On a default mount, `{ ...; } >temporary && mv temporary target` replaced the target with a file whose write a recovery had lost, because bash ignores the error of `close`.
 
-**Fix.** [The check of a rename](redo2-descriptor-writes-after-lost-commits.md#a-rename-after-close) covers it, within its limits: `mv` gets `EIO` in the tester's script.
+**Fix.** [The check of a rename](redo2-descriptor-writes-after-lost-commits.md#a-rename-after-close) covers it, within its limits: `mv` gets `EIO` in the reproduction script.
 `TestCloseReportsWriteThatRecoveryHasLost` now includes the rename.

@@ -7,4 +7,4 @@
 **Fix.** A shard's recovery gives each holder a new incarnation, at which clients of both releases with leases drop them. An incarnation also contains the recovery's number, because a recovery reuses log indices.
 That number is 0 while a server of an earlier release can apply the log.
 
-**Test.** `TestRecoveryEndsReadLeases` failed before. The first tester's scripts now show no stale read and no lost update.
+**Test.** `TestRecoveryEndsReadLeases` failed before. The reproduction scripts now show no stale read and no lost update.

@@ -8,4 +8,4 @@
 
 **Fix.** It lists them. None has the number of a 32-bit call that returns a size.
 
-**Test.** `TestLockingAttributeCalls` failed before. It checks only the list; the tester's script makes the five calls on a mount, and now passes.
+**Test.** `TestLockingAttributeCalls` failed before. It checks only the list; the reproduction script makes the five calls on a mount, and now passes.

@@ -6,4 +6,4 @@
 
 **Fix.** A report that is blocked for 200 ms sends `SIGCONT` to the watchdog. Dropping the report would leave pages that the watchdog does not know.
 
-**Test.** `TestWatchdogEvictsPages/StoppedWatchdog` blocked at page 2,043 before. The tester's script passes.
+**Test.** `TestWatchdogEvictsPages/StoppedWatchdog` blocked at page 2,043 before. The reproduction script passes.

@@ -6,4 +6,4 @@
 
 **Fix.** A restore skips these files, restores the others, and then fails with the first one's path. Stopping at once would have made the rest of that snapshot's tree hard to restore. The mount refuses to open them.
 
-**Test.** `TestRestoreSkipsIncompleteFileAndFails` failed before, and the tester's script passes. `TestIncompleteFilesGiveIOErrors` covers the mount's refusal.
+**Test.** `TestRestoreSkipsIncompleteFileAndFails` failed before, and the reproduction script passes. `TestIncompleteFilesGiveIOErrors` covers the mount's refusal.

@@ -1,6 +1,6 @@
 # raft1, raft6, raft2, raft8, ops4, ops5: counters were issued again after force-rejoin
 
-**Found by** models that tested operations and followed other testers' leads.
+**Found by** models that tested operations and followed up earlier findings.
 
 **Symptom.** A backup of one volume changed an old snapshot of another (raft1). One ETag named two contents (raft6). A later revocation blocked its volume (raft2), deleted and
 truncated blocks stayed (raft8, ops4), and writes failed on ended sessions and placement fences (ops5).

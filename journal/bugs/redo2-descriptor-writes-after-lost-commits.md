@@ -30,7 +30,7 @@ On real processes, 4 and 6 of 10 files were wrong before the fix. In two runs af
 ## late2: `close` on a default mount
 
 A model testing this fix closed and renamed files after a recovery: 7 and 8 of 16 were published short. Without `--write-back`, the mount answered `FLUSH` before it reached the check. It now takes that
-shortcut only if no recovery follows the descriptor's commits. `TestCloseReportsWriteThatRecoveryHasLost` failed before, and the tester's script passes.
+shortcut only if no recovery follows the descriptor's commits. `TestCloseReportsWriteThatRecoveryHasLost` failed before, and the reproduction script passes.
 
 ## A rename after `close`
 

@@ -11,7 +11,7 @@
 
 **Cost.** From the first recovery on, `fsck` lists every directory of every snapshot, sequentially, and a checkpoint does not cover that part. The time was not measured.
 
-**Test.** `TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed`, which fails without either part. The finder's script passes on real processes.
+**Test.** `TestIncompleteFilesAreRestoredAndTheirSnapshotIsNamed`, which fails without either part. The reproduction script passes on real processes.
 
 ## `snapshot diff`
 

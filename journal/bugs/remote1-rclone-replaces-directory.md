@@ -10,4 +10,4 @@
 
 **Failed attempt.** Refusing `.` components too broke `rclone ls remote:.`, which rclone resolves correctly.
 
-**Tests.** `TestRcloneReplacesNoDirectory` and `TestRcloneGetsNoListingThatItTakesForEmpty` failed before. The finder's scripts pass.
+**Tests.** `TestRcloneReplacesNoDirectory` and `TestRcloneGetsNoListingThatItTakesForEmpty` failed before. The reproduction scripts pass.

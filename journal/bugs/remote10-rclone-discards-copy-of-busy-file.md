@@ -18,4 +18,4 @@
 **Cost.** `rclone mount` deletes without a listing. So without `X-Omit-Checksums`, its first `rm` of a file that it has just overwritten fails. With that header no upload fails for its checksum, so the guard is off.
 
 **Tests.** `TestRcloneUploadWithWrongChecksumKeepsOldFile`, `TestRcloneKeepsCopyOfAChangedSource`, `TestRcloneVerifiesNoCopyAgainstALaterWrite` and `TestRcloneKeepsAVersionIfItsSourceChanges` failed before.
-With an append just after the upload's last byte, rclone 1.60.1 and 1.73.3 left no file in 12 of 12 runs before, and in 0 of 12 after. The finder's scripts pass.
+With an append just after the upload's last byte, rclone 1.60.1 and 1.73.3 left no file in 12 of 12 runs before, and in 0 of 12 after. The reproduction scripts pass.

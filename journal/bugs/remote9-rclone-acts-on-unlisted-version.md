@@ -16,4 +16,4 @@ and rclone's next attempt lists the file again. The `DELETE` is refused only onc
 
 **Cost.** `rclone delete` can fail for a file that keeps changing. Until it refreshes its listing, `rclone mount` fails one `rm` of a file that another client has changed, and with that header its reads.
 
-**Tests.** `TestRcloneDeletesOnlyTheListedVersion` and `TestRcloneWithoutChecksumsReadsRangesOfOneVersion` failed before. The finder's scripts pass.
+**Tests.** `TestRcloneDeletesOnlyTheListedVersion` and `TestRcloneWithoutChecksumsReadsRangesOfOneVersion` failed before. The reproduction scripts pass.

@@ -7,7 +7,7 @@
 **Cause.** A mount commits the contents of 4 to 32 empty files in advance, and kept them for its whole session. Each has one block. `fsck` ignored files without a name.
 
 **Fix.** A spare file that is unused for 90 s is deleted. `fsck` counts the damaged files without a name, and says when they go.
-A lifetime of 20 s passed the tester's script, which waits 60 s for a healthy cluster, but failed `TestNamespaceChangesTakeOneRoundTrip`, which idles for a minute. With 90 s the script passes if it waits 150 s.
+A lifetime of 20 s passed the reproduction script, which waits 60 s for a healthy cluster, but failed `TestNamespaceChangesTakeOneRoundTrip`, which idles for a minute. With 90 s the script passes if it waits 150 s.
 
 **Cost.** After 90 s without a creation, the next one takes two round trips instead of one. Each expired spare file costs the commits of a creation and a deletion.
 

@@ -19,5 +19,5 @@ Otherwise both guards are on, whatever the version. If the mount may not use `io
 ## retry2: `SIGKILL` during the measurement
 
 A model testing this fix killed starting mounts, and 3 of 7 stayed blocked in the measurement until `umount -f`. The watchdog already held the connection open, but did not yet handle its parent's death.
-The measurement now precedes the watchdog, and has a timeout. `TestMountThatIsKilledWhileStartingExits` failed before, and the tester's script shows 0 of 300.
+The measurement now precedes the watchdog, and has a timeout. `TestMountThatIsKilledWhileStartingExits` failed before, and the reproduction script shows 0 of 300.
 A seccomp filter that kills the process at `io_uring_setup` still ends the mount, so the changelog has an upgrade step.

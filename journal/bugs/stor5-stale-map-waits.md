@@ -1,6 +1,6 @@
 # stor5, lead3: a stale cached map makes a write wait for failed servers
 
-**Found by** a model testing storage servers (stor5), and one following other testers' leads (lead3).
+**Found by** a model testing storage servers (stor5), and one following up earlier findings (lead3).
 
 **Symptom.** A small write failed after 30 s although quorums existed, while one disk hung, or while two holders of a moving group were unreachable.
 

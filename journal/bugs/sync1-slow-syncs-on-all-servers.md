@@ -3,7 +3,7 @@
 **Found by** a model fixing the quotas.
 
 **Symptom.** With simulated syncs of 950 ms or more on all three servers and a quota, the cluster group lost its leader and elected no other, so every call failed after 30 s.
-The finder also saw timeouts at 800 ms, and at 1.1 s without a quota. The reproduction did not: its few truncates caused no leader change there.
+The reproduction also showed timeouts at 800 ms, and at 1.1 s without a quota. The reproduction did not: its few truncates caused no leader change there.
 
 **Causes.** A leader whose write is 1 s old hands its group to any follower that has synced more, even one with an equally slow disk. A vote counts only once it
 is durable, and the election timeout of 0.6 to 1.15 s included that sync, so each candidate gave up first.

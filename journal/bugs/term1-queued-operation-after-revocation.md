@@ -29,4 +29,4 @@ the longest append took 1.0 to 2.5 s in three simulated runs, and none failed. A
 A revoked administrator's requests that the server is already executing are [fence1](fence1-running-request-after-revocation.md).
 
 **Tests.** All 12 cases of `TestQueuedTruncateDoesNotFollowRevocation` failed before, as did `TestWriteBehindRecallDoesNotFollowRevocation`. `TestRepeatedRoleChangesFailNoAppend`
-covers the other writers. On real processes, the tester's script passes with a truncate, an append, a demotion, and a revocation between a deletion and an undeletion.
+covers the other writers. On real processes, the reproduction script passes with a truncate, an append, a demotion, and a revocation between a deletion and an undeletion.

@@ -8,4 +8,4 @@
 
 **Wrong guess.** The first test allowed the time of two uploads. In the simulation the write is sealed three times, so the test now counts repeated fragments.
 
-**Test.** `TestSlowUploadSurvivesRevocationOfAnotherMember` failed before. The tester's script now succeeds after 21 s and 12 MiB.
+**Test.** `TestSlowUploadSurvivesRevocationOfAnotherMember` failed before. The reproduction script now succeeds after 21 s and 12 MiB.

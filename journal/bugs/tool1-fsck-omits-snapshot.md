@@ -8,4 +8,4 @@
 
 **Fix.** `fsck` names both. It marks a snapshot whose lost blocks all belong to files without a name, because an operator may prefer to copy its intact files out before deleting it.
 
-**Test.** `TestFsckNamesEachOwnerOfLostBlocks` failed before. The tester's script passes.
+**Test.** `TestFsckNamesEachOwnerOfLostBlocks` failed before. The reproduction script passes.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** The unit dropped `CAP_CHOWN`. It now keeps it. The other units that limit capabilities do not run as root.
 
-**Test.** `TestRenewalUnitCanReplaceFileOfAnotherUser` takes the capabilities from the unit, and failed before. The tester's script, which imitates the unit with `setpriv`, passes with them. It was not run under systemd.
+**Test.** `TestRenewalUnitCanReplaceFileOfAnotherUser` takes the capabilities from the unit, and failed before. The reproduction script, which imitates the unit with `setpriv`, passes with them. It was not run under systemd.

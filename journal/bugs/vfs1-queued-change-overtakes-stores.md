@@ -22,4 +22,4 @@ A's writeback had to wait in the queue, so A released the read lease without it,
 **Limits.** The exceptions in [the mount's semantics](../../docs/posix.md) remain: another operation is already queued, or the holder's commit takes over 3 s. [node1](node1-writeback-enters-queue.md) keeps that commit out of an empty queue.
 A client of an earlier release does not ask for the recall, and a leader that has not applied the earlier terms' entries can miss a lease.
 
-**Test.** `TestPageLeases/StoreBeforeQueuedChange` failed before. The tester's script now shows no difference from a local file in its 15 rounds.
+**Test.** `TestPageLeases/StoreBeforeQueuedChange` failed before. The reproduction script now shows no difference from a local file in its 15 rounds.

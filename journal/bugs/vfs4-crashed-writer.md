@@ -7,7 +7,7 @@ In an outage, such a process also waits for that commit.
 
 **Cause.** `isProcessKilled` reads the pending signals of the process. A signal to one thread is never among them, and one that can dump core is dequeued before the exit.
 
-**Partial fix.** The fix of [page3](page3-unmount-hides-earlier-loss.md) reports the failure at any exit. The tester's script passes, and so does `TestEndOfMount/ReportsAbort`.
+**Partial fix.** The fix of [page3](page3-unmount-hides-earlier-loss.md) reports the failure at any exit. The reproduction script passes, and so does `TestEndOfMount/ReportsAbort`.
 
 **Fix of the wait.** An exiting thread's `stat` file in `/proc` has its exit status, which names the signal. With paused storage servers, writers with nine threads now ended at each of the four signals,
 those that called `_exit` or `execve` still waited, and all data was stored afterwards. `TestAbortedWriterExitsBeforeItsCommit` tests it.

@@ -15,5 +15,5 @@ Calls to the shard still failed long after the successor had recovered.
 within the 5 minutes, as by a `drain` of its successor, keeps it.
 
 **Tests.** `TestAbortedTransferForSlowLinksIsRepeated` drops two `MsgTimeoutNow`, and failed before. A first version with a slow successor passed without the fix.
-On real processes, the tester's script failed in one run before. In two runs after, the second transfer succeeded 7 s after the first.
+On real processes, the reproduction script failed in one run before. In two runs after, the second transfer succeeded 7 s after the first.
 `TestBusyClusterGroupMovesToSlowSuccessor` and `TestClusterGroupMovesAwayFromSlowLinksAgain` are expected to fail, and did in 10 and 9 of 10 runs.
