@@ -23,6 +23,35 @@
 // A signal never fails a request. The Go runtime signals its own threads, and a program that retried
 // an interrupted append could apply it twice. A request is abandoned only if its caller is being
 // killed, and so cannot observe the result. The exception is the wait for a lock, which changes nothing.
+//
+// # Rare races
+//
+// These are the cases that docs/posix.md only summarizes.
+//
+//   - A mount that loses contact retains, for 24 hours, the files that it closed in its last 0.5 s, and those that a
+//     walk was about to open: up to 64 of a listed directory per open.
+//   - The mount misses a flock of a directory if the descriptor has listed the directory or is not among the 16 newest,
+//     or if the opener has closed it, has 128 lower descriptors or cannot be inspected.
+//   - If another client extends a file during a chmod, chown, utimes or truncate that takes over 1 s, and the mount has
+//     the file open with O_RDWR, the added pages give SIGBUS in any mapping, and EIO in sendfile, until that call returns.
+//   - A store of zero into the last page can be refused if it overlaps a change of the size, because the kernel writes
+//     zeros there too.
+//   - After stores are discarded, mlock does not return and no store is committed until the descriptors and mappings
+//     that had O_RDWR are closed.
+//   - A concurrent chmod can undo the update of the kernel's size by a stat.
+//   - The loser of two equal RENAME_NOREPLACE calls gets ENOENT or EEXIST.
+//   - An open with O_CREAT gets ESTALE if it twice loses a race to a symbolic link. So does an untraced rename whose
+//     source another client twice moves to its target.
+//   - A write that starts within another thread's last untraced write, and ends after it, waits for that call and up to
+//     125 ms longer. If it ends within it, later writes wait for that call. An untraced call that is overtaken returns a
+//     short count when it reaches the other write's bytes, and the descriptor's untraced writes then get ESTALE.
+//   - FUSE sends a large untraced write with RWF_APPEND, or one whose buffers touch over 256 pages, like several small
+//     calls. Its first request equals a whole call and must be committed, so beside another client's change it returns
+//     the count of a contiguous prefix.
+//   - During a truncate, sendfile by a process whose mappings the mount cannot read can return zeros past the new
+//     length in the next page too, as on ext4.
+//   - An untraced ftruncate to the kernel's outdated size, directly after fallocate or copy_file_range, gets ESTALE,
+//     because the kernel sends the same request after a failed asynchronous write.
 package mount
 
 import (

@@ -59,7 +59,9 @@ func (l *Log) recoverSegments() error {
 	return nil
 }
 
-// recoverSegment seals a segment at the start of its torn tail.
+// recoverSegment seals a segment at the start of its torn tail. It takes the largest durable size of any valid header,
+// searching for the salt to get past damaged bytes, and verifies the records from there to the first invalid one. It
+// writes those again (see rewriteRange), erases the tail and syncs the file.
 func (l *Log) recoverSegment(segment Segment) (Segment, error) {
 	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {

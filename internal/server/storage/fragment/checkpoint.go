@@ -1,5 +1,16 @@
 package fragment
 
+// The index has no write-ahead log, so the store writes in this order:
+//
+//  1. A put is acknowledged after its record is synced. Its index entry is then only in memory.
+//  2. At least once per round of space reclamation, a checkpoint writes the index changes in one batch and flushes it.
+//     It counts a new fragment as deleted if that only awaits its deletion delay.
+//  3. A range is erased only after the checkpoint that makes it dead. The same holds for the removal of a segment,
+//     unless the disk has no space for that checkpoint.
+//
+// Open replays and verifies the records after the checkpoint, and marks missing or corrupt blocks as damaged. A corrupt
+// index stops the store, and the next Open replays the whole log.
+
 import (
 	"context"
 	"errors"

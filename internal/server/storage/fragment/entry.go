@@ -127,6 +127,12 @@ func appendRuns(data []byte, b Bitmap) []byte {
 	return data
 }
 
+// appendEntry encodes, in order:
+//
+//  1. the damaged blocks, and then the unconfirmed blocks;
+//  2. if there are unconfirmed blocks, the operation (28 bytes) and the put time (8 bytes, Unix nanoseconds);
+//  3. for each record with live or damaged blocks: its segment and offset, the blocks that it stores, and those whose
+//     current copy it holds.
 func appendEntry(data []byte, e *entry) []byte {
 	data = appendRuns(appendRuns(data, e.damaged), e.unconfirmed)
 	if !e.unconfirmed.IsEmpty() {

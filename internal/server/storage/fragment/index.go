@@ -10,7 +10,18 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// The first byte of an index key selects its table.
+// The first byte of an index key selects its table. Integers in keys are big-endian, and those in values are unsigned varints.
+//
+//	Table  Rest of the key          Value
+//	c                               format version; segment and offset of the last record that the index reflects
+//	d      fragment key             empty; the fragment has damaged blocks
+//	e      segment (8), offset (4)  length of a range that waits to be erased
+//	f      fragment key             an entry; see appendEntry
+//	g      placement group (4)      live bytes; counts of all, unconfirmed and damaged fragments
+//	n      name                     a named value, such as the scrub cursor
+//	s      segment (8)              log bytes of its live and damaged blocks; Unix time at which it first had garbage,
+//	                                or 2^62 plus those bytes once its garbage is erased in place
+//	u      fragment key             empty; the fragment has unconfirmed blocks
 const (
 	checkpointTable  = 'c'
 	damagedTable     = 'd'
