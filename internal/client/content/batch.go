@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -43,10 +44,22 @@ func (c Change) Validate() error {
 	return c.mutation.validate()
 }
 
-// Clone returns c with its own copy of the data.
-func (c Change) Clone() Change {
-	c.mutation.data = slices.Clone(c.mutation.data)
-	return c
+// Clone returns c with its own copy of the data, which is from AcquireData.
+func (c Change) Clone() (clone Change, release func()) {
+	clone = c
+	clone.mutation.data, release = AcquireData(len(c.mutation.data))
+	copy(clone.mutation.data, c.mutation.data)
+	return clone, release
+}
+
+// AcquireData returns size arbitrary bytes for the data of a Change. Calling release is optional, and invalidates them.
+// Large sizes come from a pool, because the page faults of new memory take longer than the copy into it.
+func AcquireData(size int) (data []byte, release func()) {
+	if size < maxCachedBlocks*format.BlockSize || size > rpc.MaxMessageSize {
+		return make([]byte, size), func() {}
+	}
+	buffer := rpc.AcquireBuffer(size)
+	return buffer.GetBytes()[:size], buffer.Release
 }
 
 // GetBlockCount returns the number of blocks that c touches. An append counts as block-aligned.

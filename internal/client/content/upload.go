@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,9 @@ import (
 
 // wanUploadConcurrency fragments fill a link of 8 Gbit/s at 30 ms.
 const wanUploadConcurrency = 32
+
+// sealChunkBlocks take about 0.25 ms to seal.
+const sealChunkBlocks = 64
 
 // uploadDraft sets a commit's extents. It makes the draft's blocks durable, or leaves that to
 // the relay. The blocks strictly inside a write that is too large to be combined are uploaded
@@ -109,7 +113,7 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 	err := client.RunTransfer(ctx, rpc.Transfer{Direction: rpc.Upload, BlockCount: int(count), IsUrgent: u.lease != nil}, func(ctx context.Context) error {
 		buffer := rpc.AcquireBuffer(int(count) * format.SealedBlockSize)
 		defer buffer.Release()
-		put.SealedBlocks = u.appendSealed(buffer.GetBytes(), blocks)
+		put.SealedBlocks = u.sealConcurrently(buffer.GetBytes(), blocks)
 		_, err := client.Storage().Put(ctx, put)
 		put.SealedBlocks = nil
 		return err
@@ -119,6 +123,22 @@ func (u *upload) putFragment(ctx context.Context, put *wire.PutRequest) error {
 	}
 	u.lease.noteProgress()
 	return nil
+}
+
+// sealConcurrently is appendSealed for an empty slice, with a goroutine per sealChunkBlocks.
+func (u *upload) sealConcurrently(sealed []byte, blocks extent) []byte {
+	if blocks.end-blocks.first <= sealChunkBlocks {
+		return u.appendSealed(sealed, blocks)
+	}
+	var chunks sync.WaitGroup
+	for first, count := range format.SplitRange(blocks.first, blocks.end-blocks.first, sealChunkBlocks) {
+		start := (first - blocks.first) * format.SealedBlockSize
+		chunks.Go(func() {
+			u.appendSealed(sealed[start:start], extent{first: first, end: first + count, writeID: blocks.writeID})
+		})
+	}
+	chunks.Wait()
+	return sealed[:(blocks.end-blocks.first)*format.SealedBlockSize]
 }
 
 // appendSealed seals blocks into the spare capacity of sealed.

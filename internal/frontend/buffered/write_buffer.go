@@ -12,6 +12,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -19,6 +20,9 @@ import (
 const (
 	// maxBatchBlocks bounds one commit. A file fills its next batch while one is being committed.
 	maxBatchBlocks = 32 << 20 / format.BlockSize
+	// eagerBatchBlocks is the size from which a batch is committed as soon as the previous one is, so that a large file is
+	// uploaded while it is written. It fills the fragments that one commit has in flight.
+	eagerBatchBlocks = session.TransferConcurrency * format.FragmentBlocks
 	// maxBufferedBlocks bounds the batches of all files.
 	maxBufferedBlocks = 4 * maxBatchBlocks
 	// maxBatchAge is how long a write waits for Sync before it is committed anyway.
@@ -28,7 +32,9 @@ const (
 // pendingWrites is a batch whose commit has not started.
 type pendingWrites struct {
 	batch content.Batch
-	space spaceUse
+	// releases free the data of batch.
+	releases []func()
+	space    spaceUse
 	// clearsSetID is set if the Origin of any change has it.
 	clearsSetID bool
 }
@@ -88,8 +94,8 @@ func (f *File) addToBatch(ctx context.Context, origin Origin, change content.Cha
 			return err
 		}
 	}
-	for change = change.Clone(); err == nil; {
-		if err = f.tryAddToBatch(origin, change, space); err == nil {
+	for change, release := change.Clone(); err == nil; {
+		if err = f.tryAddToBatch(origin, change, release, space); err == nil {
 			return nil
 		} else if errors.Is(err, errBatchFull) {
 			err = f.startCommit(ctx)
@@ -100,7 +106,7 @@ func (f *File) addToBatch(ctx context.Context, origin Origin, change content.Cha
 }
 
 // tryAddToBatch checks the space under the mutex. So a later countSpace that exceeds a limit commits this change first.
-func (f *File) tryAddToBatch(origin Origin, change content.Change, space spaceUse) error {
+func (f *File) tryAddToBatch(origin Origin, change content.Change, release func(), space spaceUse) error {
 	b := f.buffer
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -114,8 +120,11 @@ func (f *File) tryAddToBatch(origin Origin, change content.Change, space spaceUs
 	case len(b.pending.batch) == 0:
 		b.timer.Reset(maxBatchAge)
 	}
-	b.pending.batch = append(b.pending.batch, change)
+	b.pending.batch, b.pending.releases = append(b.pending.batch, change), append(b.pending.releases, release)
 	b.pending.clearsSetID = b.pending.clearsSetID || origin.ClearsSetID
+	if b.pending.space.blockCount < eagerBatchBlocks && b.pending.space.blockCount+space.blockCount >= eagerBatchBlocks {
+		b.timer.Reset(0)
+	}
 	b.pending.space.blockCount += space.blockCount
 	b.pending.space.holeBlockCount += space.holeBlockCount
 	b.minimumSize = getSizeAfter(change, b.minimumSize)
@@ -156,6 +165,9 @@ func (f *File) startCommit(ctx context.Context) error {
 
 // releaseBatch follows the commit or the loss of a batch.
 func (v *Volume) releaseBatch(finished pendingWrites) {
+	for _, release := range finished.releases {
+		release()
+	}
 	v.finishSpace(finished.space)
 	v.bufferedBlocks.Release(int64(finished.space.blockCount))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
@@ -119,8 +120,10 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 		}
 		defer c.joinedBytes.Release(int64(joinedSize))
 		buffers, _ := call.ReadBuffers(in.Pid)
+		whole, release := content.AcquireData(int(joinedSize))
+		defer release()
 		// Another thread can have changed the buffers since the kernel read them.
-		if whole := make([]byte, joinedSize); caller.ReadMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
+		if caller.ReadMemory(in.Pid, buffers, whole) && bytes.HasPrefix(whole, data) {
 			data = whole
 		}
 	}

@@ -2,8 +2,6 @@ package caller
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -42,7 +40,7 @@ func ReadSystemCall(threadID uint32) (call SystemCall, ok bool) {
 // WaitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
 // trace the thread. The thread must await the reply to the current request, or it may never block.
 func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, ok bool) {
-	descriptor, err := unix.Open("/proc/"+strconv.FormatUint(uint64(threadID), 10)+"/syscall", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := openProcFile(threadID, "syscall")
 	if err != nil {
 		return call, false
 	}
@@ -132,8 +130,7 @@ func readArray[T any](threadID uint32, address uintptr, count uint64) []T {
 
 // readDescriptorInfo returns /proc/THREAD/fdinfo/DESCRIPTOR, or the empty string.
 func readDescriptorInfo(threadID, descriptor uint32) string {
-	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, descriptor))
-	return string(info)
+	return readProcFile(threadID, "fdinfo/"+strconv.FormatUint(uint64(descriptor), 10))
 }
 
 // ReadMemory fills destination, which is not empty, from consecutive buffers of a thread.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,11 +12,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// readProcFile returns /proc/THREAD/NAME, or the empty string. os.ReadFile would add six system calls, mostly for Go's poller.
+func readProcFile(threadID uint32, name string) string {
+	descriptor, err := openProcFile(threadID, name)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(descriptor)
+	var contents strings.Builder
+	for buffer := make([]byte, 4096); ; {
+		size, err := unix.Read(descriptor, buffer)
+		if err != nil {
+			return ""
+		}
+		if contents.Write(buffer[:size]); size < len(buffer) { // These files are one record, of which a read returns all that fits.
+			return contents.String()
+		}
+	}
+}
+
+func openProcFile(threadID uint32, name string) (descriptor int, err error) {
+	return unix.Open("/proc/"+strconv.FormatUint(uint64(threadID), 10)+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
 // ReadFileSizeLimit returns a thread's RLIMIT_FSIZE, or 0 if the thread is not visible. prlimit(2) would need
 // CAP_SYS_RESOURCE for another user's thread.
 func ReadFileSizeLimit(threadID uint32) uint64 {
-	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", threadID))
-	return parseFileSizeLimit(string(limits))
+	return parseFileSizeLimit(readProcFile(threadID, "limits"))
 }
 
 func parseFileSizeLimit(limits string) uint64 {
@@ -32,8 +53,8 @@ func parseFileSizeLimit(limits string) uint64 {
 
 // IsKernelThread reports whether a thread is known to have no address space.
 func IsKernelThread(threadID uint32) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	return err == nil && !strings.Contains(string(status), "\nVmSize:")
+	status := readProcFile(threadID, "status")
+	return status != "" && !strings.Contains(status, "\nVmSize:")
 }
 
 // HasExited reports whether a thread is known to have exited.
@@ -82,14 +103,13 @@ func ReadStatusField(threadID uint32, name string, base int) uint64 {
 
 // ReadStatusLine returns the text of a field of /proc/THREAD/status.
 func ReadStatusLine(threadID uint32, name string) (value string, isVisible bool) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, rest, isVisible := strings.Cut(string(status), "\n"+name+":\t")
+	_, rest, isVisible := strings.Cut(readProcFile(threadID, "status"), "\n"+name+":\t")
 	value, _, _ = strings.Cut(rest, "\n")
 	return value, isVisible
 }
 
 // ReadStatFields returns the fields of a thread's stat file in /proc from the third on. The name before them can have any bytes.
 func ReadStatFields(id uint32) [][]byte {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", id))
+	stat := []byte(readProcFile(id, fmt.Sprintf("task/%d/stat", id)))
 	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 }
