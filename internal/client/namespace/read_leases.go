@@ -23,7 +23,7 @@ type (
 	inodeFactKey struct{}
 	// extendedFactKey is the key of the sealed extended attributes, a *wire.VersionedValue that may be nil.
 	extendedFactKey struct{}
-	// entryFactKey is a folded name, and the key of the child's ID or of noChild.
+	// entryFactKey is a folded name, and the key of a readlease.Child, which can be noChild.
 	entryFactKey string
 	// completenessFactKey is present if every entry of the directory has a fact.
 	completenessFactKey struct{}
@@ -53,7 +53,7 @@ func getLeasedVersion(inode *wire.Inode) readlease.Version {
 }
 
 func newEntryFact(name string, child format.FileID) readlease.Fact {
-	return readlease.Fact{Key: entryFactKey(name), Value: child, Size: len(name) + 2*format.IDSize}
+	return readlease.Fact{Key: entryFactKey(name), Value: readlease.Child(child), Size: len(name) + 2*format.IDSize}
 }
 
 func newCompletenessFact() readlease.Fact {
@@ -136,8 +136,8 @@ func getLeasedInfo(view *readlease.View, id format.FileID) (info Info, inode *wi
 }
 
 func (t *Tree) getLeasedChild(view *readlease.View, entry entryName) (child format.FileID, ok bool) {
-	if child, ok = view.Get(getLeasedObject(entry.parent), entryFactKey(t.foldEntry(entry).name)).(format.FileID); ok {
-		return child, true
+	if child, ok := view.Get(getLeasedObject(entry.parent), entryFactKey(t.foldEntry(entry).name)).(readlease.Child); ok {
+		return format.FileID(child), true
 	}
 	return noChild, view.Get(getLeasedObject(entry.parent), completenessFactKey{}) != nil
 }
@@ -239,9 +239,9 @@ func (t *Tree) invalidateFacts(change *readlease.Change, request *wire.ChangeNam
 		if change.Invalidate(directory, completenessFactKey{}) != nil {
 			newFacts[entry.parent] = append(newFacts[entry.parent], newCompletenessFact())
 		}
-		oldChild, isKnown := change.Invalidate(directory, entryFactKey(entry.name)).(format.FileID)
-		if isKnown && oldChild != noChild {
-			change.Invalidate(getLeasedObject(oldChild), inodeFactKey{})
+		oldChild, isKnown := change.Invalidate(directory, entryFactKey(entry.name)).(readlease.Child)
+		if isKnown && format.FileID(oldChild) != noChild {
+			change.Invalidate(getLeasedObject(format.FileID(oldChild)), inodeFactKey{})
 		}
 		if newChild != noChild {
 			change.Invalidate(getLeasedObject(newChild), inodeFactKey{})

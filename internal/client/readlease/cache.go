@@ -48,6 +48,9 @@ type Fact struct {
 	Size int
 }
 
+// Child is the Value of a directory's fact about one of its entries. It is the root, which no entry names, for a missing one.
+type Child format.FileID
+
 // entry is an object with a lease, or with a request for one.
 type entry struct {
 	token     uint64
@@ -63,6 +66,22 @@ type entry struct {
 	hasForeignChange bool
 	// pin is nil unless a Pin holds the lease. The entry then stays in the cache.
 	pin *pinState
+}
+
+// iterateChildren yields the inodes that the facts of a directory name.
+func (e *entry) iterateChildren(yield func(Object) bool) {
+	for _, fact := range e.facts {
+		if child, ok := fact.Value.(Child); ok && child != Child(format.RootID) && !yield(Object{File: format.FileID(child)}) {
+			return
+		}
+	}
+}
+
+func (e *entry) hasChildren() bool {
+	for range e.iterateChildren {
+		return true
+	}
+	return false
 }
 
 // acceptsFacts is false for a lease that only its pins keep.

@@ -230,6 +230,7 @@ func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime in
 	defer s.notifyWaiters()
 	s.hasRenewalFailed = false
 	s.recalled = nil // The shard repeats a recall until it is acknowledged.
+	s.releaseSiblings(response.Recalled)
 	for _, lease := range response.Recalled {
 		object, e := s.findEntry(lease)
 		if e != nil && e.pin != nil {
@@ -247,6 +248,28 @@ func (s *shard) applyRenewal(response *wire.RenewReadLeasesResponse, sendTime in
 		s.resetLeases(response.Incarnation)
 	}
 	return len(response.Recalled) > 0 && len(s.recalled) == 0 && s.renewalTime != nil
+}
+
+// releaseSiblings releases the files of each directory that is recalled together with a child, as by a removal. No name leads to
+// them without a request now, and the removal of each would wait for a recall of its own.
+func (s *shard) releaseSiblings(recalled []*wire.ReadLease) {
+	entries := map[Object]*entry{}
+	for _, lease := range recalled {
+		if object, e := s.findEntry(lease); e != nil {
+			entries[object] = e
+		}
+	}
+	for _, directory := range entries {
+		children := slices.Collect(directory.iterateChildren)
+		if !slices.ContainsFunc(children, func(child Object) bool { return entries[child] != nil }) {
+			continue
+		}
+		for _, child := range children {
+			if e, ok := s.entries.Peek(child); ok && entries[child] == nil && s.changeCounts[child] == 0 && !e.hasChildren() {
+				s.releaseLease(child)
+			}
+		}
+	}
 }
 
 // suspend stops the use of the leases until the next renewal. If the request is lost, a recall only waits longer.
