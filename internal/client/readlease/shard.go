@@ -22,6 +22,7 @@ const (
 	delayedRecallInterval = 50 * time.Millisecond
 	// acquisitionInterval bounds the Raft entries that a client causes while it walks a tree.
 	acquisitionInterval = 5 * time.Millisecond
+	releaseDelay        = 100 * time.Millisecond
 	// refusalDelay is how long an object is not requested after two refusals within that time.
 	refusalDelay = time.Second
 	// maxQueueLength bounds the unsent requests and releases of a shard. It exceeds the objects of a full Cache.
@@ -63,7 +64,28 @@ func (s *shard) requestLease(object Object, e *entry) bool {
 
 func (s *shard) queueRelease(object Object, e *entry) { s.queueLease(&s.released, object, e) }
 
+// deferRelease is queueRelease within releaseDelay. A request of its own would delay the client's next change by a Raft round.
+func (s *shard) deferRelease(object Object, e *entry) {
+	if len(s.released) == 0 {
+		time.AfterFunc(releaseDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.startAcquisitions()
+		})
+	}
+	appendLease(&s.released, object, e)
+}
+
 func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
+	defer s.startAcquisitions()
+	return appendLease(queue, object, e)
+}
+
+func (s *shard) startAcquisitions() {
+	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
+}
+
+func appendLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
 	if len(*queue) >= maxQueueLength {
 		return false
 	}
@@ -71,7 +93,6 @@ func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bo
 		File: object.File[:], IsContents: object.IsContents, Token: e.token,
 		Version: e.version.Number, StoredBlockCount: e.version.StoredBlockCount, IsRequired: e.pin != nil && e.pin.isRequired,
 	})
-	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
 	return true
 }
 
