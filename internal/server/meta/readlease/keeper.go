@@ -237,8 +237,9 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError, proposeAga
 	defer term.countBlockedChange(conflict, -1)
 	var recalls errgroup.Group
 	for holder, leases := range conflict.leases {
-		for _, lease := range leases {
-			if holder.id != conflict.ownHolderID {
+		// No change waits for a suspended holder, so its leases are no sign of contention.
+		if holder.id != conflict.ownHolderID && !k.readLocalRecord(holder).GetIsSuspended() {
+			for _, lease := range leases {
 				term.recordRecall(volumeObject{holder.volume, getObject(lease)}, conflict.ownHolderID)
 			}
 		}
@@ -264,6 +265,15 @@ func (k *Keeper) RecallOtherHolders(ctx context.Context, volume format.VolumeID,
 	return k.Recall(ctx, conflict, func() {})
 }
 
+// readLocalRecord returns nil if the holder has no lease.
+func (k *Keeper) readLocalRecord(holder holderKey) (record *wire.LeaseHolderRecord) {
+	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+		record = holder.loadRecord(reader)
+		return nil
+	})
+	return record
+}
+
 // endLeases waits until the holder has released leases, or revokes them once it cannot use them. It can also return
 // when the holder suspends, so the caller must look again.
 func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.ReadLease) error {
@@ -277,11 +287,7 @@ func (k *Keeper) endLeases(term *termState, holder holderKey, leases []*wire.Rea
 		}
 		return err
 	}
-	var record *wire.LeaseHolderRecord
-	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
-		record = holder.loadRecord(reader)
-		return nil
-	})
+	record := k.readLocalRecord(holder)
 	if record.GetIsSuspended() {
 		if err := revokeLeases(0, 0); !errors.Is(err, errcode.Conflict) {
 			return err
