@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -58,5 +59,86 @@ func TestLeaseOfCreationIsRecalled(t *testing.T) {
 			_, err := f.holder.Lookup(f.Context(), directory.ID, "child")
 			require.NoError(f, err)
 		}
+	})
+}
+
+// createLeasedDirectory returns a new directory with files called "0" to "9", which the holder has listed.
+func (f *fixture) createLeasedDirectory(parent format.FileID, name string) format.FileID {
+	id := clienttest.CreateInode(f.T, f.writer, parent, name, namespace.NewInode{Mode: fs.ModeDir}).ID
+	for index := range 10 {
+		clienttest.CreateInode(f.T, f.writer, id, fmt.Sprint(index), namespace.NewInode{})
+	}
+	f.acquireLeases(func() { f.listDirectory(f.holder, id) })
+	return id
+}
+
+func (f *fixture) listDirectory(volume *client.Volume, id format.FileID) []namespace.Entry {
+	entries, _, err := volume.ReadDirectory(f.Context(), id, nil)
+	require.NoError(f, err)
+	return entries
+}
+
+func TestRemovalsFromOneDirectoryWaitForOneRecall(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		directory := clienttest.CreateInode(f.T, f.writer, format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir}).ID
+		subdirectory := f.createLeasedDirectory(directory, "subdirectory")
+		for index := range 10 {
+			clienttest.CreateInode(f.T, f.writer, directory, fmt.Sprint(index), namespace.NewInode{})
+		}
+		time.Sleep(4 * time.Second) // The directory is no longer contended.
+		f.acquireLeases(func() { f.listDirectory(f.holder, directory) })
+		require.Equal(f, roundTrip, measureDuration(func() {
+			for index := range 10 {
+				require.NoError(f, f.writer.Unlink(f.Context(), directory, fmt.Sprint(index)))
+			}
+		}))
+		require.Zero(f, measureDuration(func() { f.listDirectory(f.holder, subdirectory) }))
+		require.Len(f, f.listDirectory(f.holder, directory), 1)
+	})
+}
+
+func TestLeasesOfOwnRemovalsAreReleasedTogether(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		directory := f.createLeasedDirectory(format.RootID, "directory")
+		for index := range 10 {
+			require.NoError(f, f.holder.Unlink(f.Context(), directory, fmt.Sprint(index)))
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(f, 10, f.releasedLeaseCount.Load())
+		require.LessOrEqual(f, f.releaseRequestCount.Load(), int64(4))
+	})
+}
+
+func TestOnlyWriterOfRecalledDirectoryGetsLease(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		reader, directory := f.cluster.OpenVolume("reader"), namespace.NewInode{Mode: fs.ModeDir}
+		clienttest.EnableReadLeases(reader)
+		f.listDirectory(reader, format.RootID)
+		time.Sleep(roundTrip)
+		clienttest.CreateInode(f.T, f.holder, format.RootID, "first", directory)
+		statRoot := func() {
+			_, err := f.holder.Stat(f.Context(), format.RootID)
+			require.NoError(f, err)
+		}
+		f.acquireLeases(statRoot)
+
+		// A second writer ends that, and so waits only once too.
+		require.Equal(f, roundTrip, measureDuration(func() { clienttest.CreateInode(f.T, reader, format.RootID, "second", directory) }))
+		clienttest.CreateInode(f.T, f.holder, format.RootID, "third", directory)
+		statRoot()
+		time.Sleep(4 * roundTrip)
+		require.Zero(f, measureDuration(func() { clienttest.CreateInode(f.T, reader, format.RootID, "fourth", directory) }))
+	})
+}
+
+func TestRevocationOfSuspendedLeaseIsNoContention(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.createLeasedFile()
+		id := f.createLeasedFile()
+		time.Sleep(10 * time.Second)
+		require.Zero(f, f.overwriteFile(id))
+		f.requireContents(id, "new") // This resumes the leases.
+		time.Sleep(4 * roundTrip)
+		f.acquireLeases(func() { f.requireContents(id, "new") })
 	})
 }

@@ -46,6 +46,8 @@ type shard struct {
 	// requested and released wait for the next acquisition, and recalled for the next renewal.
 	requested, released, recalled []*wire.ReadLease
 	isAcquiring, isRenewing       bool
+	// removed has the leases of deferRelease.
+	removed map[Object]*entry
 	// pins keep the leases renewed. pinReleased is signaled when one that delayed a recall has ended.
 	pins        map[*entry]struct{}
 	pinReleased chan struct{}
@@ -66,26 +68,21 @@ func (s *shard) queueRelease(object Object, e *entry) { s.queueLease(&s.released
 
 // deferRelease is queueRelease within releaseDelay. A request of its own would delay the client's next change by a Raft round.
 func (s *shard) deferRelease(object Object, e *entry) {
-	if len(s.released) == 0 {
+	if len(s.removed) == 0 {
+		s.removed = map[Object]*entry{}
 		time.AfterFunc(releaseDelay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.startAcquisitions()
+			for object, e := range s.removed {
+				s.queueRelease(object, e)
+			}
+			s.removed = nil
 		})
 	}
-	appendLease(&s.released, object, e)
+	s.removed[object] = e
 }
 
 func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
-	defer s.startAcquisitions()
-	return appendLease(queue, object, e)
-}
-
-func (s *shard) startAcquisitions() {
-	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
-}
-
-func appendLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
 	if len(*queue) >= maxQueueLength {
 		return false
 	}
@@ -93,6 +90,7 @@ func appendLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
 		File: object.File[:], IsContents: object.IsContents, Token: e.token,
 		Version: e.version.Number, StoredBlockCount: e.version.StoredBlockCount, IsRequired: e.pin != nil && e.pin.isRequired,
 	})
+	s.isAcquiring = s.isAcquiring || s.volume.Client.StartTask(s.runAcquisitions)
 	return true
 }
 

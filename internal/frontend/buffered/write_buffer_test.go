@@ -180,3 +180,19 @@ func TestChangeAboveBatchLimitIsNotBuffered(t *testing.T) {
 		f.requireWindow(append([]byte("earlier"), data...), 0, format.BlockSize)
 	})
 }
+
+// The second batch reuses the memory of the first.
+func TestLargeBatchIsCommittedWithoutSync(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		var model []byte
+		for range 2 {
+			for data := range slices.Chunk(f.drawBytes(eagerBatchBlocks*format.BlockSize), format.FragmentBlocks*format.BlockSize) {
+				f.apply(content.NewWrite(data, int64(len(model))))
+				model = append(model, data...)
+			}
+			time.Sleep(maxBatchAge / 2)
+			require.EqualValues(f, len(model), f.statCommitted().Size)
+		}
+		f.requireCommitted(model)
+	})
+}
