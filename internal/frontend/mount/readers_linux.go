@@ -88,7 +88,7 @@ func (s *readerSet) endRead(header *fuse.InHeader) {
 // isUsuallyLocal reports whether the mount can answer a request from its memory.
 func isUsuallyLocal(opcode uint32) bool {
 	switch opcode {
-	case opcodeLookup, opcodeGetAttr, opcodeGetXAttr, opcodeAccess, opcodeOpen, opcodeRead, opcodeFlush, opcodeFsync, opcodeOpenDir, opcodeReadDir:
+	case opcodeLookup, opcodeGetAttr, opcodeGetXAttr, opcodeAccess, opcodeOpen, opcodeRead, opcodeWrite, opcodeFlush, opcodeFsync, opcodeOpenDir, opcodeReadDir:
 		return true
 	}
 	return false

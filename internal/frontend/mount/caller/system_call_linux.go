@@ -46,7 +46,8 @@ func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, o
 	}
 	defer unix.Close(descriptor)
 	var buffer [256]byte
-	for attempt := time.Duration(1); ctx.Err() == nil; attempt++ {
+	// The first use of a request's context costs more than an attempt.
+	for attempt := time.Duration(1); attempt <= 2 || ctx.Err() == nil; attempt++ {
 		size, err := unix.Pread(descriptor, buffer[:], 0)
 		if err != nil {
 			break
