@@ -25,25 +25,6 @@ const trimDelay = 2 * time.Second
 // nodesPerPrune is the number of node IDs in one FUSE_NOTIFY_PRUNE.
 const nodesPerPrune = 4096
 
-// The opcodes in linux/fuse.h of frequent requests that change nothing.
-const (
-	opcodeLookup   = 1
-	opcodeGetAttr  = 3
-	opcodeRead     = 15
-	opcodeGetXAttr = 22
-	opcodeReadDir  = 28
-	opcodeAccess   = 34
-)
-
-// The opcodes of the other requests that the mount tells apart.
-const (
-	opcodeWrite      = 16
-	opcodeFsync      = 20
-	opcodeFlush      = 25
-	opcodeOpenDir    = 27
-	opcodeReleaseDir = 29
-)
-
 // activityMonitor counts the requests that have been handled.
 type activityMonitor struct {
 	requestCount atomic.Uint64

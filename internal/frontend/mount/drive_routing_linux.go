@@ -30,11 +30,7 @@ func (d *drive) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, ou
 }
 
 func (d *drive) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source := d.getVolume(in.NodeId)
-	if isSnapshotNode(in.NodeId) {
-		return source.CopyFileRange(interrupt, in)
-	}
-	return source.copyFileRangeTo(d.getVolume(in.NodeIdOut).fileSystem, interrupt, in)
+	return d.getVolume(in.NodeId).copyFileRangeTo(d.getVolume(in.NodeIdOut).fileSystem, interrupt, in)
 }
 
 func (d *drive) Release(interrupt <-chan struct{}, in *fuse.ReleaseIn) {

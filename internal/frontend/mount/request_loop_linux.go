@@ -24,9 +24,6 @@ const (
 
 	// maxHeaderSize exceeds what a request or a reply has besides its data.
 	maxHeaderSize = 4096
-
-	opcodeForget      = 2
-	opcodeBatchForget = 42
 )
 
 // requestLoop passes the kernel's requests to go-fuse. The worker that reads a request also answers it, which saves a wakeup.
@@ -96,10 +93,21 @@ func (l *requestLoop) runWorker() error {
 	return nil
 }
 
+func (l *requestLoop) sendReply(header *fuse.InHeader, status fuse.Status, body []byte) error {
+	out := fuse.OutHeader{Unique: header.Unique, Status: -int32(status), Length: uint32(unsafe.Sizeof(fuse.OutHeader{})) + uint32(len(body))}
+	return l.device.writeMessage(viewAsBytes(&out), body)
+}
+
 // answerRequest builds the reply in replyBuffer, which is aligned to 8 bytes.
 func (l *requestLoop) answerRequest(request, replyBuffer []byte) error {
-	if header := (*fuse.InHeader)(unsafe.Pointer(&request[0])); header.NodeId == ringProbeFileID && header.Opcode != opcodeForget {
-		return l.device.writeMessage(buildRingProbeReply(header))
+	switch header := (*fuse.InHeader)(unsafe.Pointer(&request[0])); {
+	case header.NodeId == ringProbeFileID && header.Opcode != opcodeForget:
+		status, body := getRingProbeReply(header.Opcode)
+		return l.sendReply(header, status, body)
+	case isSnapshotNode(header.NodeId):
+		if status, ok := snapshotStatuses[header.Opcode]; ok {
+			return l.sendReply(header, status, nil)
+		}
 	}
 	size, status := l.protocol.HandleRequest([][]byte{request}, [][]byte{replyBuffer})
 	switch {

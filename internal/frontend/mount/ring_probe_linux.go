@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -14,11 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// ringProbeFileID is the node ID of a file that reads as zeros and discards writes.
-	ringProbeFileID = secondRootID - 1
-	opcodeRelease   = 18
-)
+// ringProbeFileID is the node ID of a file that reads as zeros and discards writes.
+const ringProbeFileID = secondRootID - 1
 
 var ringProbeAttributes = fuse.Attr{Ino: ringProbeFileID, Mode: unix.S_IFREG | 0o666, Nlink: 1, Size: 2}
 
@@ -103,10 +99,9 @@ func advancesOffset(descriptor int, flags uint32) (bool, error) {
 	return offset == 2, err
 }
 
-// buildRingProbeReply answers every request on ringProbeFileID but FORGET. ENOSYS would disable the opcode for all files.
-func buildRingProbeReply(header *fuse.InHeader) []byte {
-	out, body := fuse.OutHeader{Unique: header.Unique}, []byte(nil)
-	switch header.Opcode {
+// getRingProbeReply answers every request on ringProbeFileID but FORGET. ENOSYS would disable the opcode for all files.
+func getRingProbeReply(opcode uint32) (status fuse.Status, body []byte) {
+	switch opcode {
 	case opcodeOpen:
 		body = viewAsBytes(&fuse.OpenOut{OpenFlags: fuse.FOPEN_DIRECT_IO})
 	case opcodeRead:
@@ -115,10 +110,9 @@ func buildRingProbeReply(header *fuse.InHeader) []byte {
 		body = viewAsBytes(&fuse.WriteOut{Size: 1})
 	case opcodeFlush, opcodeRelease:
 	default:
-		out.Status = -int32(unix.EOPNOTSUPP)
+		status = fuse.ENOTSUP
 	}
-	out.Length = uint32(unsafe.Sizeof(out)) + uint32(len(body))
-	return slices.Concat(viewAsBytes(&out), body)
+	return status, body
 }
 
 func viewAsBytes[T any](value *T) []byte {

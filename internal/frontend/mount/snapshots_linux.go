@@ -30,7 +30,7 @@ const (
 
 func isSnapshotNode(nodeID uint64) bool { return nodeID/snapshotNodeBit == 1 }
 
-// snapshotHandler adds .snapshots to a file system. It must answer every request that can name such a node.
+// snapshotHandler adds .snapshots to a file system. It must answer every request that can name such a node, except those of snapshotStatuses.
 type snapshotHandler struct {
 	probeHandler
 	// directoryNodeID is the node of .snapshots, and also its inode number.

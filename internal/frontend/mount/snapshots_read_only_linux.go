@@ -9,60 +9,13 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-func (h *snapshotHandler) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.SetAttr(interrupt, in, out)
-}
-
-func (h *snapshotHandler) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Mkdir(interrupt, in, name, out)
-}
-
-func (h *snapshotHandler) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Mknod(interrupt, in, name, out)
-}
-
-func (h *snapshotHandler) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	if isSnapshotNode(header.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Symlink(interrupt, header, target, name, out)
-}
-
-func (h *snapshotHandler) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Create(interrupt, in, name, out)
-}
-
-func (h *snapshotHandler) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Tmpfile(interrupt, in, out)
-}
-
-func (h *snapshotHandler) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if isSnapshotNode(header.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Unlink(interrupt, header, name)
-}
-
-func (h *snapshotHandler) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if isSnapshotNode(header.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.Rmdir(interrupt, header, name)
+// snapshotStatuses has the replies without a body, which the requestLoop sends itself.
+var snapshotStatuses = map[uint32]fuse.Status{
+	opcodeSetAttr: fuse.EROFS, opcodeSetXAttr: fuse.EROFS, opcodeRemoveXAttr: fuse.EROFS, opcodeUnlink: fuse.EROFS, opcodeRmdir: fuse.EROFS,
+	opcodeMkdir: fuse.EROFS, opcodeMknod: fuse.EROFS, opcodeSymlink: fuse.EROFS, opcodeCreate: fuse.EROFS, opcodeTmpfile: fuse.EROFS,
+	opcodeFlush: fuse.OK, opcodeFsync: fuse.OK, opcodeReleaseDir: fuse.OK,
+	opcodeSetLock: fuse.OK, opcodeSetLockWait: fuse.OK, // Nothing can change the file.
+	opcodeCopyFileRange: fuse.EXDEV, // The kernel then copies by reading and writing.
 }
 
 func (h *snapshotHandler) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -72,54 +25,11 @@ func (h *snapshotHandler) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, o
 	return h.probeHandler.Rename(interrupt, in, oldName, newName)
 }
 
-func (h *snapshotHandler) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.SetXAttr(interrupt, in, name, value)
-}
-
-func (h *snapshotHandler) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if isSnapshotNode(header.NodeId) {
-		return fuse.EROFS
-	}
-	return h.probeHandler.RemoveXAttr(interrupt, header, name)
-}
-
 func (h *snapshotHandler) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if isSnapshotNode(in.NodeId) {
 		return fuse.OK
 	}
 	return h.probeHandler.OpenDir(interrupt, in, out)
-}
-
-func (h *snapshotHandler) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.OK
-	}
-	return h.probeHandler.Flush(interrupt, in)
-}
-
-func (h *snapshotHandler) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.OK
-	}
-	return h.probeHandler.Fsync(interrupt, in)
-}
-
-// SetLk grants every lock, because nothing can change the file.
-func (h *snapshotHandler) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.OK
-	}
-	return h.probeHandler.SetLk(interrupt, in)
-}
-
-func (h *snapshotHandler) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if isSnapshotNode(in.NodeId) {
-		return fuse.OK
-	}
-	return h.probeHandler.SetLkw(interrupt, in)
 }
 
 func (h *snapshotHandler) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
@@ -140,25 +50,11 @@ func (h *snapshotHandler) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name 
 	return h.probeHandler.Link(interrupt, in, name, out)
 }
 
-// CopyFileRange fails with EXDEV, on which the kernel copies by reading and writing.
-func (h *snapshotHandler) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	if isSnapshotNode(in.NodeId) {
-		return 0, fuse.EXDEV
-	}
-	return h.probeHandler.CopyFileRange(interrupt, in)
-}
-
 func (h *snapshotHandler) Release(interrupt <-chan struct{}, in *fuse.ReleaseIn) {
 	if !isSnapshotNode(in.NodeId) {
 		h.probeHandler.Release(interrupt, in)
 	} else {
 		h.handles.handles.Delete(in.Fh) // It has no hold.
-	}
-}
-
-func (h *snapshotHandler) ReleaseDir(in *fuse.ReleaseIn) {
-	if !isSnapshotNode(in.NodeId) {
-		h.probeHandler.ReleaseDir(in)
 	}
 }
 

@@ -8,12 +8,6 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
-const (
-	opcodeOpen    = 14
-	opcodeCreate  = 35
-	opcodeTmpfile = 51
-)
-
 // CheckTraceRight fails if a mount by this process may not trace ordinary programs. They could then share no file with
 // another client (untraced_linux.go).
 func CheckTraceRight(options Options) error { return caller.CheckTraceRight(options.AllowOther) }
