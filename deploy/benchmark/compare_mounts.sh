@@ -9,11 +9,13 @@
 # PEER_MOUNT_COMMAND  mounts it for all users, in the foreground, on the path that is appended: ceph-fuse -f
 # PEER_ADDRESSES      its servers' loopback addresses, separated by commas
 # RUN_COUNT, DURATION runs of each system (3), and length of each timed workload (1s)
+# NETWORKS            lan, and round-trip times to add (lan 30ms)
+# MODES               blindfs's columns, separated by commas (Leases off,Leases on,Write-back)
 set -euo pipefail
 
 output_directory=$(realpath -m "${1:?usage: compare_mounts.sh OUTPUT_DIRECTORY}")
 declare -A mount_options=(["Leases off"]="--leases off" ["Leases on"]="--leases on" ["Write-back"]="--leases on --write-back")
-systems=(${PEER_NAME:+"$PEER_NAME"} "Leases off" "Leases on" "Write-back")
+IFS=, read -ra systems <<<"${PEER_NAME:+$PEER_NAME,}${MODES:-Leases off,Leases on,Write-back}"
 
 # run_on_mounts DIRECTORY MOUNT_COUNT MOUNT_COMMAND OPTION... runs mountbench on new mounts under DIRECTORY.
 run_on_mounts() {
@@ -62,11 +64,14 @@ start_measurement() { measure_system "$@" & }
 export -f run_on_mounts
 mkdir "$output_directory"
 install -d -o nobody "$output_directory/home"
-for_each_run measure_system lan 5 --file-mib 2 --large-file-mib 128 --packages 10 --transactions 20
-# At 30 ms the programs only wait for the network, some for minutes, so all of their runs overlap.
-for_each_run start_measurement 30ms 2 --workloads calls,vim,tree,sqlite --packages 3 --transactions 5
-for_each_run measure_system 30ms 5 --workloads W1,W2,W3,W4,W6,W7 --file-mib 1 --large-file-mib 32
-wait
-for network in lan 30ms; do
+for network in ${NETWORKS:-lan 30ms}; do
+  if [[ $network == lan ]]; then
+    for_each_run measure_system lan 5 --file-mib 2 --large-file-mib 128 --mailbox-mib 8 --documents 8 --packages 10 --transactions 20
+  else
+    # The programs only wait for the network, some for minutes, so all of their runs overlap.
+    for_each_run start_measurement "$network" 2 --workloads calls,vim,tree,sqlite --packages 3 --transactions 5
+    for_each_run measure_system "$network" 5 --workloads W1,W2,W3,W4,W6,W7 --file-mib 1 --large-file-mib 32
+    wait
+  fi
   mountbench report "${systems[@]}" <"$output_directory/$network.jsonl" | tee "$output_directory/$network.md"
 done
