@@ -55,10 +55,15 @@ type SetIDGuard struct {
 // NewSetIDGuard returns the guard of a file that the caller has just looked up.
 func (t *Tree) NewSetIDGuard(ctx context.Context, info Info) *SetIDGuard {
 	g := t.ShareSetIDGuard(info.ID, new(atomic.Uint64))
-	if hasLevel, _ := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); hasLevel && info.Mode == RemoveSetID(info.Mode) {
+	g.RecordMode(ctx, info)
+	return g
+}
+
+// RecordMode takes the result of a lookup or creation that has just returned, which saves the first check its request.
+func (g *SetIDGuard) RecordMode(ctx context.Context, info Info) {
+	if hasLevel, _ := g.tree.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); hasLevel && info.Mode == RemoveSetID(info.Mode) {
 		g.checkedVersion.Store(info.AttributeVersion)
 	}
-	return g
 }
 
 // ShareSetIDGuard returns a guard for one call through a descriptor. Its calls share checkedVersion, which starts at 0.

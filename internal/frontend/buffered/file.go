@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -72,6 +73,11 @@ func (f *File) GetChecks(origin Origin) vfs.Checks {
 	checks := f.volume.buildChecks(origin, f.id, &f.checkedMode)
 	checks.History = f.history
 	return checks
+}
+
+// RecordMode is namespace.SetIDGuard.RecordMode.
+func (f *File) RecordMode(ctx context.Context, info namespace.Info) {
+	f.volume.ShareSetIDGuard(f.id, &f.checkedMode).RecordMode(ctx, info)
 }
 
 // IncludeCommit is content.WriteHistory.IncludeCommit.

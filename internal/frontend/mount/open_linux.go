@@ -90,6 +90,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err == nil {
 				out.OpenOut = f.openFile(info.ID, info.PlaintextGeneration, hold, in.Flags, in.Pid)
 				f.handles.get(out.Fh).file.IncludeCommit(&history)
+				f.handles.get(out.Fh).file.RecordMode(ctx, info)
 			} else if hasEffect {
 				err = failAfterEffect(err)
 			}
