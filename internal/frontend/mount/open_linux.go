@@ -54,8 +54,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if err := f.restoreKernelSize(ctx, file, in.Pid); err != nil {
 			return err
 		}
-		lookup, _ := f.fileLookups.Peek(in.Pid) // It only predicts.
-		hold, err := f.volume.OpenHeld(ctx, file.id, f.prefetcher.RecordOpen(ctx, file.id, lookup.key.parent, lookup.key.name))
+		hold, err := f.volume.OpenHeld(ctx, file.id, f.prefetcher.RecordOpen(file.id))
 		if err != nil {
 			return err
 		}

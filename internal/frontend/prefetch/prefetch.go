@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
@@ -55,8 +54,6 @@ type directory struct {
 // Prefetcher serves one volume, and predicts only opens without read leases. It is safe for concurrent use.
 type Prefetcher struct {
 	volume *vfs.Inodes
-	// largeDirectories have had more than one page.
-	largeDirectories *lru.Cache[format.FileID, struct{}]
 
 	mutex       sync.Mutex
 	directories *simplelru.LRU[format.FileID, *directory]
@@ -73,7 +70,6 @@ type Prefetcher struct {
 func New(volume *vfs.Inodes) *Prefetcher {
 	p := &Prefetcher{volume: volume, tasks: map[format.FileID]chan struct{}{}}
 	// These fail only for a size below 1.
-	p.largeDirectories, _ = lru.New[format.FileID, struct{}](maxDirectories)
 	p.directories, _ = simplelru.NewLRU[format.FileID, *directory](maxDirectories, nil)
 	p.unreadFiles, _ = simplelru.NewLRU[format.FileID, format.FileID](maxFiles, nil)
 	p.opens.pages, _ = simplelru.NewLRU[format.FileID, *unopenedFiles](maxFiles, nil)

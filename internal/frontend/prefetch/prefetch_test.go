@@ -151,38 +151,11 @@ func TestOpeningWalkRequestsHoldsOncePerDirectory(t *testing.T) {
 	runFixture(t, false, func(f *fixture) {
 		for _, directory := range f.listDirectory(format.RootID) {
 			for _, file := range f.listDirectory(directory.Info.ID) {
-				handle, err := f.reader.OpenHeld(f.Context(), file.Info.ID, f.prefetcher.RecordOpen(f.Context(), file.Info.ID, directory.Info.ID, file.Name))
+				handle, err := f.reader.OpenHeld(f.Context(), file.Info.ID, f.prefetcher.RecordOpen(file.Info.ID))
 				require.NoError(f, err)
 				handle.Close()
 			}
 		}
 		require.Less(f, f.holdCount.Load(), int64(3*directoryCount/2))
 	})
-}
-
-func TestOnlySortedOpensOfUnlistedFilesArePredicted(t *testing.T) {
-	for name, isSorted := range map[string]bool{"ascending": true, "descending": false} {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, false, func(f *fixture) {
-				for directoryIndex := range directoryCount {
-					for index := range filesPerDirectory {
-						if !isSorted {
-							index = filesPerDirectory - 1 - index
-						}
-						path, err := f.writer.Resolve(f.Context(), []string{fmt.Sprint(directoryIndex), fmt.Sprint(index)})
-						require.NoError(f, err)
-						handle, err := f.reader.OpenHeld(f.Context(), path[1].ID, f.prefetcher.RecordOpen(f.Context(), path[1].ID, path[0].ID, fmt.Sprint(index)))
-						require.NoError(f, err)
-						handle.Close()
-					}
-				}
-				if isSorted {
-					require.Less(f, f.holdCount.Load(), int64(2*directoryCount))
-				} else {
-					require.Equal(f, int64(directoryCount*filesPerDirectory), f.holdCount.Load())
-					require.Zero(f, f.listingCount.Load())
-				}
-			})
-		})
-	}
 }
