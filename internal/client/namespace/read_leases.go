@@ -207,7 +207,6 @@ func (t *Tree) callChange(ctx context.Context, request *wire.ChangeNamespaceRequ
 	}
 	request.OwnLeases = change.OwnLeases
 	reply, err := metaclient.Call(ctx, t.volume.Client.Meta(), t.volume.Shard, wire.ChangeNamespace, request)
-	change.HasApplied = err == nil
 	for _, changed := range reply.GetChangedInodes() {
 		id, parseErr := format.ParseID[format.FileID](changed.File)
 		if opened, openErr := t.openInode(ctx, id, &wire.InodeView{Inode: changed.Inode}); parseErr == nil && openErr == nil {

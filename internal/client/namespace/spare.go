@@ -40,8 +40,6 @@ type spareFiles struct {
 	isEnabled    bool
 	ready        []spareFile
 	pendingCount int
-	// targetCount grows with each creation, and shrinks with each spare file that expires.
-	targetCount int
 }
 
 // EnableSpareFiles makes each creation of an empty file commit the contents of a later one in the
@@ -63,8 +61,8 @@ func (t *Tree) GetMaxSpareFiles() uint64 {
 	return maxSpareFiles
 }
 
-// takeSpareFile returns a spare file of sessionID and keyEpoch, if one is ready. Once a third of them is gone it replaces
-// those at once, so that they share their syncs and delay few creations.
+// takeSpareFile returns a spare file of sessionID and keyEpoch, if one is ready. Every call starts to commit another,
+// so their number grows until the calls stop missing.
 func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile, ok bool) {
 	s := &t.spares
 	s.mutex.Lock()
@@ -75,11 +73,8 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 			t.discardSpareFile(spare)
 		}
 	}
-	s.targetCount = min(max(s.targetCount+1, minSpareFiles), maxSpareFiles)
-	if !s.isEnabled || len(s.ready)+s.pendingCount > max(s.targetCount*2/3, minSpareFiles-1) {
-		return spare, ok
-	}
-	for len(s.ready)+s.pendingCount < s.targetCount {
+	targetCount := min(max(len(s.ready)+s.pendingCount+1, minSpareFiles), maxSpareFiles)
+	for s.isEnabled && len(s.ready)+s.pendingCount < targetCount {
 		s.pendingCount++
 		t.volume.Client.StartTask(func(ctx context.Context) { t.root.addSpareFile(ctx, sessionID) })
 	}
@@ -113,7 +108,7 @@ func (t *Tree) expireSpareFile(id format.FileID) {
 	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.ready, func(spare spareFile) bool { return spare.id == id }); index >= 0 {
 		t.deleteSpareFile(s.ready[index])
-		s.ready, s.targetCount = slices.Delete(s.ready, index, index+1), s.targetCount-1
+		s.ready = slices.Delete(s.ready, index, index+1)
 	}
 }
 

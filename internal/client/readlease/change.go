@@ -10,8 +10,6 @@ type Change struct {
 	OwnLeases *wire.OwnReadLeases
 	// results has a key for each such object, whose value is nil until Confirm.
 	results map[Object]*changeResult
-	// HasApplied is set before End if every object without a Confirm has been removed. No change waits for such a lease.
-	HasApplied bool
 }
 
 type changeResult struct {
@@ -118,10 +116,7 @@ func (c *Change) End() {
 		if cache.changeCounts[object]--; cache.changeCounts[object] == 0 {
 			delete(cache.changeCounts, object)
 		}
-		if e, ok := cache.entries.Peek(object); result == nil && ok && c.HasApplied && e.pin == nil {
-			cache.entries.Remove(object)
-			cache.getShard(object).deferRelease(object, e)
-		} else if result == nil {
+		if e, ok := cache.entries.Peek(object); result == nil {
 			cache.releaseLease(object)
 		} else if ok {
 			if e.version.isBefore(result.version) {

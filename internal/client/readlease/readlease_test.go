@@ -44,8 +44,6 @@ type fixture struct {
 	// wallClockOffset is added to the holder's wall clock.
 	wallClockOffset   atomic.Int64
 	leaseRequestCount atomic.Int64
-	// releaseRequestCount acquisitions have released releasedLeaseCount leases.
-	releaseRequestCount, releasedLeaseCount atomic.Int64
 	// lastCommit is the last commit of the holder, encoded.
 	lastCommit atomic.Pointer[[]byte]
 }
@@ -71,12 +69,7 @@ func runFixture(t *testing.T, shardCount uint32, test func(*fixture)) {
 
 func (f *fixture) observeRequest(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
 	switch request := request.(type) {
-	case *wire.AcquireReadLeasesRequest:
-		if f.leaseRequestCount.Add(1); len(request.Released) > 0 {
-			f.releaseRequestCount.Add(1)
-			f.releasedLeaseCount.Add(int64(len(request.Released)))
-		}
-	case *wire.RenewReadLeasesRequest:
+	case *wire.AcquireReadLeasesRequest, *wire.RenewReadLeasesRequest:
 		f.leaseRequestCount.Add(1)
 	case *wire.CommitRequest:
 		if request.OwnLeases != nil {

@@ -97,43 +97,9 @@ func TestRemovalsFromOneDirectoryWaitForOneRecall(t *testing.T) {
 	})
 }
 
-func TestLeasesOfOwnRemovalsAreReleasedTogether(t *testing.T) {
-	runFixture(t, 1, func(f *fixture) {
-		directory := f.createLeasedDirectory(format.RootID, "directory")
-		for index := range 10 {
-			require.NoError(f, f.holder.Unlink(f.Context(), directory, fmt.Sprint(index)))
-		}
-		time.Sleep(time.Second)
-		require.EqualValues(f, 10, f.releasedLeaseCount.Load())
-		require.LessOrEqual(f, f.releaseRequestCount.Load(), int64(4))
-	})
-}
-
-func TestOnlyWriterOfRecalledDirectoryGetsLease(t *testing.T) {
-	runFixture(t, 1, func(f *fixture) {
-		reader, directory := f.cluster.OpenVolume("reader"), namespace.NewInode{Mode: fs.ModeDir}
-		clienttest.EnableReadLeases(reader)
-		f.listDirectory(reader, format.RootID)
-		time.Sleep(roundTrip)
-		clienttest.CreateInode(f.T, f.holder, format.RootID, "first", directory)
-		statRoot := func() {
-			_, err := f.holder.Stat(f.Context(), format.RootID)
-			require.NoError(f, err)
-		}
-		f.acquireLeases(statRoot)
-
-		// A second writer ends that, and so waits only once too.
-		require.Equal(f, roundTrip, measureDuration(func() { clienttest.CreateInode(f.T, reader, format.RootID, "second", directory) }))
-		clienttest.CreateInode(f.T, f.holder, format.RootID, "third", directory)
-		statRoot()
-		time.Sleep(4 * roundTrip)
-		require.Zero(f, measureDuration(func() { clienttest.CreateInode(f.T, reader, format.RootID, "fourth", directory) }))
-	})
-}
-
 func TestRevocationOfSuspendedLeaseIsNoContention(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
-		f.createLeasedFile()
+		f.createLeasedFile() // It keeps the holder's record.
 		id := f.createLeasedFile()
 		time.Sleep(10 * time.Second)
 		require.Zero(f, f.overwriteFile(id))

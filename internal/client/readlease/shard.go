@@ -22,7 +22,6 @@ const (
 	delayedRecallInterval = 50 * time.Millisecond
 	// acquisitionInterval bounds the Raft entries that a client causes while it walks a tree.
 	acquisitionInterval = 5 * time.Millisecond
-	releaseDelay        = 100 * time.Millisecond
 	// refusalDelay is how long an object is not requested after two refusals within that time.
 	refusalDelay = time.Second
 	// maxQueueLength bounds the unsent requests and releases of a shard. It exceeds the objects of a full Cache.
@@ -46,8 +45,6 @@ type shard struct {
 	// requested and released wait for the next acquisition, and recalled for the next renewal.
 	requested, released, recalled []*wire.ReadLease
 	isAcquiring, isRenewing       bool
-	// removed has the leases of deferRelease.
-	removed map[Object]*entry
 	// pins keep the leases renewed. pinReleased is signaled when one that delayed a recall has ended.
 	pins        map[*entry]struct{}
 	pinReleased chan struct{}
@@ -65,22 +62,6 @@ func (s *shard) requestLease(object Object, e *entry) bool {
 }
 
 func (s *shard) queueRelease(object Object, e *entry) { s.queueLease(&s.released, object, e) }
-
-// deferRelease is queueRelease within releaseDelay. A request of its own would delay the client's next change by a Raft round.
-func (s *shard) deferRelease(object Object, e *entry) {
-	if len(s.removed) == 0 {
-		s.removed = map[Object]*entry{}
-		time.AfterFunc(releaseDelay, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			for object, e := range s.removed {
-				s.queueRelease(object, e)
-			}
-			s.removed = nil
-		})
-	}
-	s.removed[object] = e
-}
 
 func (s *shard) queueLease(queue *[]*wire.ReadLease, object Object, e *entry) bool {
 	if len(*queue) >= maxQueueLength {

@@ -27,8 +27,8 @@
 //     waits for it. One round trip restores the others, for 10 minutes.
 //   - A read of the cached edge block: It waits for a requested or suspended lease, because the number of lookups
 //     would reveal the length.
-//   - A contended object: For a minute after a recall, it is leased only after 3 s without a change, except to a holder
-//     whose changes have caused all of its recalls.
+//   - A contended object: For a minute after a recall of a lease that was not suspended, it is leased only after 3 s
+//     without a change.
 //   - Pages in the kernel's cache: The mount pins the lease before it reads them. A pinned lease is granted at any
 //     version and on a contended object, though not while a change waits for a recall, and it is never suspended.
 //     Renewals can delay its recall for 5 s, until the pages are evicted.

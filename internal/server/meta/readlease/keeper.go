@@ -90,7 +90,7 @@ func (k *Keeper) Acquire(ctx context.Context, request *wire.AcquireReadLeasesReq
 	var postponedTokens []uint64
 	request.Requested = slices.DeleteFunc(request.Requested, func(lease *wire.ReadLease) bool {
 		if !lease.IsRequired {
-			return k.isContended(term, holder, getObject(lease))
+			return k.isContended(term, holder.volume, getObject(lease))
 		}
 		isPostponed := term.hasBlockedChange(volumeObject{holder.volume, getObject(lease)})
 		if isPostponed {
@@ -115,17 +115,17 @@ func (k *Keeper) Acquire(ctx context.Context, request *wire.AcquireReadLeasesReq
 	return response, err
 }
 
-func (k *Keeper) isContended(term *termState, holder holderKey, object Object) bool {
-	recalled, wasRecalled := term.lastRecalls.Get(volumeObject{holder.volume, object})
-	if !wasRecalled || time.Since(recalled.time) >= recallRetention || recalled.soleWriterID == holder.id {
+func (k *Keeper) isContended(term *termState, volume format.VolumeID, object Object) bool {
+	recallTime, wasRecalled := term.recallTimes.Get(volumeObject{volume, object})
+	if !wasRecalled || time.Since(recallTime) >= recallRetention {
 		return false
 	}
 	var version Version
 	_ = k.config.Group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
-		version, _ = k.config.ReadVersion(reader, holder.volume, object)
+		version, _ = k.config.ReadVersion(reader, volume, object)
 		return nil
 	})
-	return min(time.Since(recalled.time), time.Since(time.Unix(0, version.ChangeTimeNs)).Abs()) < contentionPeriod
+	return min(time.Since(recallTime), time.Since(time.Unix(0, version.ChangeTimeNs)).Abs()) < contentionPeriod
 }
 
 // Renew serves wire.RenewReadLeases.
@@ -240,7 +240,7 @@ func (k *Keeper) Recall(ctx context.Context, conflict *ConflictError, proposeAga
 		// No change waits for a suspended holder, so its leases are no sign of contention.
 		if holder.id != conflict.ownHolderID && !k.readLocalRecord(holder).GetIsSuspended() {
 			for _, lease := range leases {
-				term.recordRecall(volumeObject{holder.volume, getObject(lease)}, conflict.ownHolderID)
+				term.recallTimes.Add(volumeObject{holder.volume, getObject(lease)}, time.Now())
 			}
 		}
 		recalls.Go(func() error { return k.endLeases(term, holder, leases) })

@@ -31,20 +31,14 @@ type termState struct {
 	lifetime  context.Context
 	number    uint64
 	startTime time.Time
-	lastRecalls *lru.Cache[volumeObject, lastRecall]
+	// recallTimes has the last recall of each object.
+	recallTimes *lru.Cache[volumeObject, time.Time]
 
 	mutex            failstop.Mutex
 	holders          map[holderKey]*holderState
 	suspendedVolumes []format.VolumeID
 	// blockedChangeCounts is positive for each object whose change waits for a recall.
 	blockedChangeCounts map[volumeObject]int
-}
-
-// lastRecall describes the recent recalls of an object.
-type lastRecall struct {
-	time time.Time
-	// soleWriterID is the holder whose changes have caused all of them, or 0. Its own lease delays none of its changes.
-	soleWriterID uint64
 }
 
 // recall is a recalled lease that is neither released nor revoked.
@@ -93,7 +87,7 @@ func (h *holderState) findRecalls(leases []*wire.ReadLease) (pending []*recall) 
 
 func newTermState(lifetime context.Context, number uint64) *termState {
 	t := &termState{lifetime: lifetime, number: number, startTime: time.Now(), holders: map[holderKey]*holderState{}, blockedChangeCounts: map[volumeObject]int{}}
-	t.lastRecalls, _ = lru.New[volumeObject, lastRecall](maxRecalledObjects) // It fails only for a size below 1.
+	t.recallTimes, _ = lru.New[volumeObject, time.Time](maxRecalledObjects) // It fails only for a size below 1.
 	return t
 }
 
@@ -147,15 +141,6 @@ func (t *termState) delayRecalls(key holderKey, tokens []uint64) (delayed []*wir
 		}
 	}
 	return delayed
-}
-
-func (t *termState) recordRecall(object volumeObject, writerID uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if previous, ok := t.lastRecalls.Peek(object); ok && previous.soleWriterID != writerID && time.Since(previous.time) < recallRetention {
-		writerID = 0
-	}
-	t.lastRecalls.Add(object, lastRecall{time.Now(), writerID})
 }
 
 func (t *termState) countBlockedChange(conflict *ConflictError, delta int) {
