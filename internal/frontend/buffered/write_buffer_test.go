@@ -183,6 +183,7 @@ func TestChangeAboveBatchLimitIsNotBuffered(t *testing.T) {
 
 // The second batch reuses the memory of the first.
 func TestLargeBatchIsCommittedWithoutSync(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		var model []byte
 		for range 2 {
