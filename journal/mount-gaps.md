@@ -30,10 +30,10 @@ Three alternating runs on 12 CPUs of a busy machine, whose disk was shared.
 
 | Change | Result |
 | --- | --- |
-| Spare files are replaced in batches, to share syncs (HASH_SPARE) | Files/s 1,120-1,725 against 1,126-1,473, and `git clone` 924-1,009 ms against 928-934 |
-| The leases of removed inodes are released every 100 ms (HASH_DEFER) | Fewer Raft entries, but saves/s 582-790 against 561-710, and no change in `rm -r` |
-| A recalled directory is leased to its only writer (HASH_SOLE) | 30 creations at 30 ms took 1.1 s either way. The writer's path walk has nearly always leased the directory before its first change. |
-| Opens in the order of the names predict holds, for git's index (HASH_SORTED) | A tenth of the requests in a test, but `git status` took 153-210 ms against 113-212. It opens only the files that are as new as its index, between others. |
+| Spare files are replaced in batches, to share syncs (959f94c1) | Files/s 1,120-1,725 against 1,126-1,473, and `git clone` 924-1,009 ms against 928-934 |
+| The leases of removed inodes are released every 100 ms (24aca9fe) | Fewer Raft entries, but saves/s 582-790 against 561-710, and no change in `rm -r` |
+| A recalled directory is leased to its only writer (e2095dec) | 30 creations at 30 ms took 1.1 s either way. The writer's path walk has nearly always leased the directory before its first change. |
+| Opens in the order of the names predict holds, for git's index (d9b48734) | A tenth of the requests in a test, but `git status` took 153-210 ms against 113-212. It opens only the files that are as new as its index, between others. |
 
 My first traces showed a request for one ancestor in every path. I took that for a fault of the policy for writers, and built the third row for it. The cause was my script, which
 changed the root while earlier mounts still had leases on it.
