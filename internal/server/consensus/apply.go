@@ -136,13 +136,13 @@ func (a *applier) followTopology() error {
 // applyCommittedEntries fails with kv.ErrWouldBlock at the first entry that is left to the group's goroutine, if isInline is set.
 func (a *applier) applyCommittedEntries(isInline bool) error {
 	byteCount := 0
-	for entry := a.getNextCommittedEntry(); entry != nil; entry = a.getNextCommittedEntry() {
+	for entry, isAwaited := a.getNextCommittedEntry(); entry != nil; entry, isAwaited = a.getNextCommittedEntry() {
 		if !isInline {
 			a.prefetchFrom(entry.GetIndex())
 		} else if byteCount += len(entry.Data); byteCount > maxInlineApplyBytes {
 			return kv.ErrWouldBlock
 		}
-		if err := a.applyEntry(entry, isInline); errors.Is(err, kv.ErrWouldBlock) {
+		if err := a.applyEntry(entry, isInline, isAwaited); errors.Is(err, kv.ErrWouldBlock) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), a.group.index, err)
@@ -157,14 +157,15 @@ func (a *applier) canApplyInline(batch *wire.CommandBatch) bool {
 	return len(batch.Commands) > 0 && !slices.ContainsFunc(batch.Commands, func(command []byte) bool { return !a.inlineApplier.CanApplyInline(command) })
 }
 
-func (a *applier) getNextCommittedEntry() *raftpb.Entry {
+// getNextCommittedEntry also reports whether this server may have proposed the entry.
+func (a *applier) getNextCommittedEntry() (entry *raftpb.Entry, isAwaited bool) {
 	g := a.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isStopped || g.appliedIndex == g.commitIndex {
-		return nil
+		return nil, false
 	}
-	return g.log.getSlot(g.appliedIndex + 1).entry
+	return g.log.getSlot(g.appliedIndex + 1).entry, len(g.proposer.proposedEntries) > 0
 }
 
 // ListUnappliedCommands returns the commands of the log that have not applied. Some may never be committed. The caller
@@ -187,7 +188,7 @@ func (a *applier) isQueueFull() bool {
 	return g.log.measureBytes(g.appliedIndex, g.commitIndex) >= maxBacklogBytes
 }
 
-func (a *applier) applyEntry(entry *raftpb.Entry, isInline bool) error {
+func (a *applier) applyEntry(entry *raftpb.Entry, isInline, isAwaited bool) error {
 	g := a.group
 	at := position{term: entry.GetTerm(), index: entry.GetIndex()}
 	var batch wire.CommandBatch
@@ -205,7 +206,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isInline bool) error {
 	var controlResult any = at.index
 	_, previousTerm := g.store.Applied()
 	err := update(at.index, at.term, func(tx kv.Writer) {
-		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds)}
+		applied := Entry{Index: at.index, Term: at.term, Time: time.Unix(0, batch.UnixNanoseconds), DiscardsResults: !isAwaited}
 		if recoverer, ok := a.stateMachine.(Recoverer); ok && applied.GetRecoveryNumber() > getRecoveryNumber(previousTerm) {
 			recoverer.Recover(tx, applied)
 		}

@@ -30,6 +30,8 @@ type Entry struct {
 	Index, Term uint64
 	// Time is the proposing leader's clock. It may go backwards.
 	Time time.Time
+	// DiscardsResults is set if no caller on this server awaits the results. It differs between replicas, so it must not affect tx.
+	DiscardsResults bool
 }
 
 // StateMachine is the logic of one group.

@@ -71,10 +71,11 @@ type shardMachine struct{ content.Shard }
 // Apply implements consensus.StateMachine. The result of a command of this package is an error, the
 // command's response, or nil if it has none.
 func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte, results []any) {
-	batch := m.NewBatch(tx, entry.Time)
-	batch.RecoveryNumber = entry.GetRecoveryNumber()
-	decoder := commitDecoders.Get().(*commitDecoder)
-	defer commitDecoders.Put(decoder)
+	memory := applyMemoryPool.Get().(*applyMemory)
+	defer applyMemoryPool.Put(memory)
+	batch := &memory.batch
+	batch.Reset(m.Shard, tx, entry.Time)
+	batch.RecoveryNumber, batch.OmitsCommitResponses = entry.GetRecoveryNumber(), entry.DiscardsResults
 	for i, command := range commands {
 		switch {
 		case len(command) == 0:
@@ -82,7 +83,7 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 		case commandKind(command[0]) >= firstNamespaceKind:
 			results[i] = namespace.Apply(tx, entry, command)
 		case commandKind(command[0]) == kindCommit:
-			results[i] = applyDecoded(decoder.resetRequest(), command[1:], batch.Commit)
+			results[i] = applyDecoded(memory.resetRequest(), command[1:], batch.Commit)
 		default:
 			results[i] = applyCommand(tx, entry, batch, commandKind(command[0]), command[1:])
 		}
@@ -95,16 +96,17 @@ func (shardMachine) CanApplyInline(command []byte) bool {
 	return len(command) > 0 && (commandKind(command[0]) == kindCommit || commandKind(command[0]) == kindLimitedCommit)
 }
 
-// commitDecoder is the memory of one decoded commit at a time. No result refers to it.
-type commitDecoder struct {
+// applyMemory is the memory of one Apply, and of one decoded commit at a time. No result refers to it.
+type applyMemory struct {
+	batch     content.Batch
 	request   wire.CommitRequest
 	operation wire.OperationID
 }
 
-var commitDecoders = sync.Pool{New: func() any { return new(commitDecoder) }}
+var applyMemoryPool = sync.Pool{New: func() any { return new(applyMemory) }}
 
 // resetRequest returns an empty request. An empty operation ID is as invalid as none.
-func (d *commitDecoder) resetRequest() *wire.CommitRequest {
+func (d *applyMemory) resetRequest() *wire.CommitRequest {
 	d.operation = wire.OperationID{}
 	d.request = wire.CommitRequest{Operation: &d.operation, Extents: d.request.Extents[:0], ReadSet: d.request.ReadSet[:0]}
 	return &d.request

@@ -11,6 +11,8 @@ import (
 type Batch struct {
 	// RecoveryNumber is that of the Raft entry.
 	RecoveryNumber uint32
+	// OmitsCommitResponses makes Commit return nil instead of a response of status COMMITTED.
+	OmitsCommitResponses bool
 
 	shard  Shard
 	tx     kv.Writer
@@ -20,13 +22,29 @@ type Batch struct {
 	referencedDelta int64
 	// limited is set during CommitWithinLimit.
 	limited *wire.LimitedCommitCommand
-	// commitEditor spares each Commit an allocation.
+	// These are the memory of one Commit at a time.
 	commitEditor editor
+	commitRecord wire.FileRecord
 }
 
 // NewBatch starts a batch whose commits have the given time. The caller must Flush it.
 func (s Shard) NewBatch(tx kv.Writer, commitTime time.Time) *Batch {
-	return &Batch{shard: s, tx: tx, timeNs: commitTime.UnixNano()}
+	b := new(Batch)
+	b.Reset(s, tx, commitTime)
+	return b
+}
+
+// Reset is NewBatch in the memory of b.
+func (b *Batch) Reset(s Shard, tx kv.Writer, commitTime time.Time) {
+	*b = Batch{shard: s, tx: tx, timeNs: commitTime.UnixNano(), feed: feedEncoder{record: b.feed.record}}
+}
+
+// editForCommit is editFile in the memory of b.
+func (b *Batch) editForCommit(key FileKey) *editor {
+	b.commitRecord = wire.FileRecord{}
+	wire.MustUnmarshal(&b.commitRecord, kv.Get(b.tx, makeFileKey(prefixFile, key)))
+	b.commitEditor = editor{file: file{reader: b.tx, key: key, groupCount: b.shard.PlacementGroupCount, record: &b.commitRecord}, batch: b}
+	return &b.commitEditor
 }
 
 // Flush appends the batch's changes to the feed.
@@ -40,6 +58,6 @@ func (b *Batch) Flush() {
 	totals.feedBytes += uint64(len(record))
 	totals.referencedBlocks += uint64(b.referencedDelta)
 	b.referencedDelta = 0
-	b.tx.Set(makeIntegerKey(prefixFeed, totals.newestSequence), record)
+	kv.Set(b.tx, makeIntegerKey(prefixFeed, totals.newestSequence), record)
 	totals.store(b.tx)
 }

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -36,11 +37,30 @@ func (c *change) extend(next change) bool {
 	return true
 }
 
-func (c change) makeRange() *wire.FragmentRange {
-	return &wire.FragmentRange{
-		Volume: uint64(c.file.Volume), File: c.file.File[:], WriteId: c.writeID[:],
-		FirstBlock: c.first, BlockCount: uint32(c.end - c.first),
+func (c change) makeRange() *wire.FragmentRange { return c.fillRange(new(wire.FragmentRange)) }
+
+// fillRange returns destination, which then aliases c.
+func (c *change) fillRange(destination *wire.FragmentRange) *wire.FragmentRange {
+	destination.Volume, destination.File, destination.WriteId = uint64(c.file.Volume), c.file.File[:], c.writeID[:]
+	destination.FirstBlock, destination.BlockCount = c.first, uint32(c.end-c.first)
+	return destination
+}
+
+// convertChanges returns messages that alias changes, in two allocations.
+func convertChanges(changes []change) []*wire.Change {
+	if len(changes) == 0 {
+		return nil
 	}
+	converted, messages := make([]*wire.Change, len(changes)), make([]struct {
+		change wire.Change
+		blocks wire.FragmentRange
+	}, len(changes))
+	for index := range messages {
+		m := &messages[index]
+		m.change.Kind, m.change.Range = changes[index].kind, changes[index].fillRange(&m.blocks)
+		converted[index] = &m.change
+	}
+	return converted
 }
 
 // addChange records that an extent within one window became referenced or ceased to be.
@@ -66,7 +86,7 @@ type feedEncoder struct {
 func (encoder *feedEncoder) appendChange(next change) {
 	isFirst := encoder.changeCount == 0
 	if isFirst {
-		encoder.record = make([]byte, feedHeaderSize, 96)
+		encoder.record = append(encoder.record[:0], make([]byte, feedHeaderSize)...)
 	} else if encoder.last.extend(next) {
 		encoder.record[len(encoder.record)-1] += byte(next.end - next.first)
 		return
@@ -85,9 +105,9 @@ func (encoder *feedEncoder) appendChange(next change) {
 
 // finishRecord returns the record, which follows earlierBytes of other records, and resets encoder.
 func (encoder *feedEncoder) finishRecord(earlierBytes uint64) []byte {
-	record := encoder.record
+	record := bytes.Clone(encoder.record)
 	binary.BigEndian.PutUint64(record, earlierBytes)
-	*encoder = feedEncoder{}
+	*encoder = feedEncoder{record: encoder.record}
 	return record
 }
 

@@ -30,8 +30,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return &wire.CommitResponse{Status: wire.CommitResponse_DUPLICATE, SealedResult: result, AppliedGeneration: GetPlaintextGeneration(b.tx, key)}, nil
 	}
 
-	b.commitEditor = b.editFile(key)
-	e := &b.commitEditor
+	e := b.editForCommit(key)
 	if err := e.openForCommit(request); err != nil {
 		return nil, err
 	}
@@ -80,6 +79,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {
 		session.Record(b.tx, combined.Operation, combined.SealedResult)
+	}
+	if b.OmitsCommitResponses {
+		return nil, nil //nolint:nilnil // The caller has asked for no response.
 	}
 	return &wire.CommitResponse{Status: wire.CommitResponse_COMMITTED, State: e.record.State, FragmentedPages: e.fragmentedPages}, nil
 }

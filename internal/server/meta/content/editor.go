@@ -6,6 +6,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
 const (
@@ -37,12 +38,12 @@ func (e *editor) save() {
 		e.batch.addSnapshotBlocks(e.key.Volume, e.snapshotBlockDelta)
 		e.snapshotBlockDelta = 0
 	}
-	key, record := e.recordKey, e.record
+	record := e.record
 	if record.Deleted && len(record.RangeTombstones) == 0 && record.NewestPin == 0 && record.RetainedCount == 0 {
-		e.batch.tx.Delete(key)
+		e.batch.tx.Delete(makeFileKey(prefixFile, e.key))
 		return
 	}
-	e.batch.tx.Set(key, wire.MustMarshal(record))
+	kv.Set(e.batch.tx, makeFileKey(prefixFile, e.key), wire.MustMarshal(record))
 }
 
 // addChange is Batch.addChange for this file, whose stored blocks it counts.
@@ -116,7 +117,7 @@ func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation ui
 	stored, isInStripeRecord := e.loadPage(key)
 	updated := e.retireBlocks(stored, first, end, generation, kind).replace(first, end, inserted)
 	e.storePage(key, stored, updated, isInStripeRecord)
-	if updated.getCount() > maxPageExtents {
+	if updated.getCount() > maxPageExtents && !e.batch.OmitsCommitResponses {
 		e.reportFragmented(updated.firstBlock)
 	}
 }

@@ -73,9 +73,7 @@ func (c *FeedCache) ReadChanges(view ViewFunc, request *wire.ReadChangesRequest)
 	if err != nil {
 		return nil, err
 	}
-	for _, selected := range changes {
-		response.Changes = append(response.Changes, &wire.Change{Kind: selected.kind, Range: selected.makeRange()})
-	}
+	response.Changes = convertChanges(changes)
 	// If a trim has just passed the cursor, it has not advanced, and the next call reports Trimmed.
 	response.Cursor, response.More = nextCursor, nextCursor < response.NewestIndex
 	response.NewestIndex = max(response.NewestIndex, nextCursor)

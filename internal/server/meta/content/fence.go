@@ -85,7 +85,7 @@ func (fence *VolumeFence) GetLowestNewKeyEpoch() uint64 {
 
 // LoadVolumeFence returns the fence of a volume, which is zero at first.
 func LoadVolumeFence(reader kv.Reader, volume format.VolumeID) VolumeFence {
-	value := reader.Get(makeIntegerKey(prefixVolumeFence, uint64(volume)))
+	value := kv.Get(reader, makeIntegerKey(prefixVolumeFence, uint64(volume)))
 	if value == nil {
 		return VolumeFence{}
 	}

@@ -48,8 +48,8 @@ type file struct {
 	record *wire.FileRecord
 	// lastStripe is the stripe record that was last read or written. It spares its other pages two reads each.
 	lastStripe stripeRecord
-	// recordKey is the key of record, and lastPageKey the last result of makePageKey.
-	recordKey, lastPageKey []byte
+	// lastPageKey is the last result of makePageKey.
+	lastPageKey []byte
 }
 
 func decodeRecord(stored []byte) *wire.FileRecord {
@@ -59,12 +59,11 @@ func decodeRecord(stored []byte) *wire.FileRecord {
 }
 
 func loadRecord(reader kv.Reader, key FileKey) *wire.FileRecord {
-	return decodeRecord(reader.Get(makeFileKey(prefixFile, key)))
+	return decodeRecord(kv.Get(reader, makeFileKey(prefixFile, key)))
 }
 
 func (s Shard) loadFile(reader kv.Reader, key FileKey) file {
-	recordKey := makeFileKey(prefixFile, key)
-	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: decodeRecord(reader.Get(recordKey)), recordKey: recordKey}
+	return file{reader: reader, key: key, groupCount: s.PlacementGroupCount, record: loadRecord(reader, key)}
 }
 
 // GetState returns the current state of a file, or nil if it does not exist or is incomplete.
@@ -105,18 +104,28 @@ func (f *file) visitStored(first, end uint64, withRetained bool, visit func(e ex
 			}
 			continue
 		}
-		f.scanStripe(start, start+count, withRetained, visit)
+		for _, stored := range f.scanStripe(start, start+count, withRetained) {
+			visit(stored.extent, stored.died)
+		}
 	}
 }
 
-// scanStripe is visitStored for blocks of one stripe.
-func (f *file) scanStripe(first, end uint64, withRetained bool, visit func(e extent, died uint64)) {
+// storedExtent is an extent of a page, for which died is 0, or a retained one.
+type storedExtent struct {
+	extent
+	died uint64
+}
+
+// scanStripe returns what visitStored visits within one stripe. Here and below, a visitor that a scan captured would
+// be allocated for each commit and lookup, even without a scan.
+func (f *file) scanStripe(first, end uint64, withRetained bool) (extents []storedExtent) {
 	scanPages(f.reader, f.makePageKey(first), kv.GetPrefixEnd(f.makePageKey(end-1)), func(key, value []byte) bool {
 		if _, block, died := decodePageKey(key); died == 0 || withRetained {
-			page{block, value}.visitOverlap(first, end, func(e extent) { visit(e, died) })
+			page{block, value}.visitOverlap(first, end, func(e extent) { extents = append(extents, storedExtent{e, died}) })
 		}
 		return true
 	})
+	return extents
 }
 
 // clipTruncated returns the part of a page's extent that the map holds at a generation.
@@ -142,19 +151,20 @@ func (f *file) getWriteID(block uint64) (writeID format.WriteID) {
 	return writeID
 }
 
-// visitRetained visits the retained extents within the blocks [first, end) of one page that a past generation
+// listRetained returns the retained extents within the blocks [first, end) of one page that a past generation
 // has. A page can have 64 for each snapshot. They are ordered by their end of life, so the first one after the
 // generation decides each block, and the scan ends once undecidedBlocks, a mask of offsets in the page, is empty.
-func (f *file) visitRetained(first, end, generation, undecidedBlocks uint64, visit func(extent)) {
+func (f *file) listRetained(first, end, generation, undecidedBlocks uint64) (extents []extent) {
 	key := f.makePageKey(first)
 	f.reader.Scan(binary.BigEndian.AppendUint64(slices.Clip(key), generation+1), kv.GetPrefixEnd(key), func(_, value []byte) bool {
 		page{getPageStart(first), value}.visitOverlap(first, end, func(e extent) {
 			if undecidedBlocks &^= e.getMask(); e.born <= generation {
-				visit(e)
+				extents = append(extents, e)
 			}
 		})
 		return undecidedBlocks != 0
 	})
+	return extents
 }
 
 // visitGeneration visits the extents within the blocks [first, end) that the current or a pinned generation has.
@@ -174,7 +184,9 @@ func (f *file) visitGeneration(first, end, generation uint64, visit func(extent)
 	for start, count := range format.SplitRange(first, end-first, pageBlocks) {
 		undecidedBlocks = extent{first: start, end: start + count}.getMask()
 		if f.visitStored(start, start+count, false, visitCurrent); undecidedBlocks != 0 {
-			f.visitRetained(start, start+count, generation, undecidedBlocks, visit)
+			for _, e := range f.listRetained(start, start+count, generation, undecidedBlocks) {
+				visit(e)
+			}
 		}
 	}
 }

@@ -106,7 +106,7 @@ func decodePageKey(key []byte) (file FileKey, firstBlock, died uint64) {
 // makeStripeKey returns the key of the record of a page's stripe: that of the stripe's first page without
 // the last byte, which is 0. So it sorts directly before the stripe's pages.
 func makeStripeKey(pageKey []byte) []byte {
-	key := slices.Clone(pageKey[:stripeKeySize])
+	key := append(make([]byte, 0, stripeKeySize), pageKey[:stripeKeySize]...)
 	key[stripeKeySize-1] &^= (format.StripeBlocks - 1) >> 8
 	return key
 }

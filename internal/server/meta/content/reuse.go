@@ -31,15 +31,18 @@ func (f *file) checkWriteIDsUnused(request *wire.CommitRequest) (err error) {
 		}
 		f.visitStored(added.first, mappedEnd, false, func(stored extent, _ uint64) { check(stored) })
 		if f.mayRetainWriteID(added) {
-			f.visitRetainedCandidates(added, check)
+			for _, retained := range f.listRetainedCandidates(added) {
+				check(retained)
+			}
 		}
 	}
 	return err
 }
 
-// visitRetainedCandidates visits the retained extents within the blocks of added that have its write ID or are
+// listRetainedCandidates returns the retained extents within the blocks of added that have its write ID or are
 // not indexed. A page can have 64 retained extents for each snapshot, which is too many to visit in each commit.
-func (f *file) visitRetainedCandidates(added extent, visit func(extent)) {
+func (f *file) listRetainedCandidates(added extent) (extents []extent) {
+	visit := func(e extent) { extents = append(extents, e) }
 	lower := f.makeIndexKey(extent{first: getPageStart(added.first), writeID: added.writeID}, 0)
 	f.reader.Scan(lower, f.makeIndexKey(extent{first: added.end, writeID: added.writeID}, 0), func(key, value []byte) bool {
 		page{getPageStart(decodeInteger(key[len(key)-16:])), value}.visitOverlap(added.first, added.end, visit)
@@ -53,6 +56,7 @@ func (f *file) visitRetainedCandidates(added extent, visit func(extent)) {
 			return true
 		})
 	}
+	return extents
 }
 
 // startRetainedIndex starts the index and the fingerprints with the first checked commit that can retain an extent.

@@ -60,7 +60,7 @@ func (r stripeRecord) hasBlocks(first, end uint64) bool {
 
 // loadStripeRecord returns the record of the stripe that holds block.
 func (f *file) loadStripeRecord(block uint64) stripeRecord {
-	f.lastStripe = stripeRecord{getStripeStart(block), page{data: f.reader.Get(makeStripeKey(f.makePageKey(block)))}}
+	f.lastStripe = stripeRecord{getStripeStart(block), page{data: kv.Get(f.reader, makeStripeKey(f.makePageKey(block)))}}
 	return f.lastStripe
 }
 

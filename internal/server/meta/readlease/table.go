@@ -84,7 +84,7 @@ func listHolders(reader kv.Reader, after holderKey, limit int) (holders []holder
 
 // CountLeases returns the number of leases that a volume has in the shard.
 func CountLeases(reader kv.Reader, volume format.VolumeID) uint64 {
-	if value := reader.Get(encodeVolumeKey(prefixVolume, volume)); value != nil {
+	if value := kv.Get(reader, encodeVolumeKey(prefixVolume, volume)); value != nil {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0

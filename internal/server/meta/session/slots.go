@@ -86,7 +86,7 @@ func GetOutcome(reader kv.Reader, operation *wire.OperationID) (State, []byte) {
 }
 
 func readSlot(reader kv.Reader, operation *wire.OperationID) (State, []byte) {
-	value := reader.Get(makeSlotKey(operation.Session, operation.Slot))
+	value := kv.Get(reader, makeSlotKey(operation.Session, operation.Slot))
 	if value == nil {
 		return Pending, nil
 	}
@@ -160,7 +160,7 @@ func admitOperation(tx kv.Writer, operation *wire.OperationID) (State, []byte, e
 
 func setSlot(tx kv.Writer, operation *wire.OperationID, state State, result []byte) {
 	key := makeSlotKey(operation.Session, operation.Slot)
-	if previous := tx.Get(key); previous == nil {
+	if previous := kv.Get(tx, key); previous == nil {
 		tx.Set(makeSessionKey(prefixActive, operation.Session), []byte{})
 	} else if binary.BigEndian.Uint64(previous) > operation.Sequence {
 		return // A combined commit can hold two operations of one slot, in either order.
@@ -170,7 +170,7 @@ func setSlot(tx kv.Writer, operation *wire.OperationID, state State, result []by
 	binary.BigEndian.PutUint64(value[nonceOffset:], operation.Nonce)
 	value[stateOffset] = byte(state)
 	copy(value[resultOffset:], result)
-	tx.Set(key, value)
+	kv.Set(tx, key, value)
 }
 
 // Forget removes an expired session from ListExpired. It deletes the slots, at most format.MaxSlots, unless they are retained.
