@@ -100,6 +100,10 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	db.pebbleOptions = newPebbleOptions(db.manifestGuard.WrapFS(fs, db.failOnFullManifest), memoryBytes/4, logger, db.fail)
 
+	blockCache := newBlockCache(db.pebbleOptions.CacheSize)
+	defer blockCache.Unref() // Pebble takes its own reference.
+	db.pebbleOptions.Cache = blockCache
+
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.pebbleOptions); err != nil {
 		return nil, fmt.Errorf("open metadata database %s: %w", directory, err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -94,6 +95,20 @@ func (db *DB) failOnFullManifest() (shouldRetry bool) {
 	}
 	db.fail(fmt.Errorf("write the manifest of metadata database %s: %w", db.directory, syscall.ENOSPC))
 	return true
+}
+
+// newBlockCache returns a cache of size bytes, of which the memtables take half. Pebble makes 4 shards per processor only if each
+// gets 4 MiB, and otherwise 4 in all, on whose locks the reads of cold maps would wait (journal/cold-maps.md). So it gets a
+// larger size, of which the excess stays reserved and is never allocated.
+func newBlockCache(size int64) *pebble.Cache {
+	const shardsPerProcessor, pebbleMinShardSize, minShardSize = 4, 4 << 20, 256 << 10
+	shardCount := int64(shardsPerProcessor * runtime.GOMAXPROCS(0))
+	if shardSize := size / shardCount; shardSize < minShardSize || shardSize >= pebbleMinShardSize {
+		return pebble.NewCache(size)
+	}
+	cache := pebble.NewCache(shardCount * pebbleMinShardSize)
+	cache.Reserve(int(cache.MaxSize() - size))
+	return cache
 }
 
 func newPebbleOptions(fs vfs.FS, memoryBytes int64, logger *slog.Logger, fail func(error)) *pebble.Options {
