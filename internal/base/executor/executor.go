@@ -41,6 +41,8 @@ type Executor struct {
 	timers     timerHeap
 	sleepTimer *time.Timer
 	ready      []readyWatch
+	// pacer is nil unless a Pacer has created the executor.
+	pacer *turnPacer
 
 	mutex          sync.Mutex
 	tasks          queue[func()]
@@ -66,8 +68,10 @@ func (q *queue[T]) takeAll() []T {
 }
 
 // New starts an Executor, which the caller must close.
-func New() *Executor {
-	e := &Executor{wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), watches: map[int]func(Events){}}
+func New() *Executor { return start(nil) }
+
+func start(pacer *turnPacer) *Executor {
+	e := &Executor{pacer: pacer, wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), watches: map[int]func(Events){}}
 	go e.run()
 	return e
 }
@@ -118,6 +122,10 @@ func (e *Executor) run() {
 	for isLastTurn := false; !isLastTurn; {
 		isLastTurn = e.waitForWork()
 		e.now = time.Now()
+		var minInterval time.Duration
+		if e.pacer != nil {
+			minInterval = e.pacer.recordTurn(e.now, e.ready)
+		}
 		for _, watch := range e.ready {
 			watch.callback(watch.events)
 		}
@@ -130,6 +138,9 @@ func (e *Executor) run() {
 			}
 		}
 		e.runHooks(&e.flushes)
+		if minInterval > 0 {
+			sleepPrecisely(minInterval - time.Since(e.now))
+		}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

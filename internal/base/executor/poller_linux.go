@@ -94,3 +94,10 @@ func (p *poller) close() {
 	_, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor) // Neither holds data.
 	p.interruptDescriptor = -1
 }
+
+// sleepPrecisely is time.Sleep, which an idle runtime would round up to a millisecond. A signal can end it early.
+func sleepPrecisely(duration time.Duration) {
+	if duration > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil)
+	}
+}

@@ -17,3 +17,5 @@ func (*poller) remove(int)                                            {}
 func (*poller) wait(_ time.Duration, ready []readyWatch) []readyWatch { return ready }
 func (*poller) interruptWait()                                        {}
 func (*poller) close()                                                {}
+
+func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }

@@ -10,8 +10,9 @@ import (
 // startExecutors also creates the RPC server. The first executor runs Raft, applies commits and has the connections of the
 // metadata servers. The others, if there are any, share the remaining connections.
 func (s *Server) startExecutors() {
+	var pacer executor.Pacer
 	for range executor.GetDefaultCount() {
-		s.executors = append(s.executors, executor.New())
+		s.executors = append(s.executors, pacer.NewExecutor())
 	}
 	s.pool.SetExecutor(s.executors[0])
 	s.rpcServer = rpc.NewServer(s.config.Logger, s.executors...)

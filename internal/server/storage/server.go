@@ -116,8 +116,9 @@ func Start(config Config) (*Server, error) {
 	config.setDefaults()
 	groups := &groupTable{reconcileInterval: config.ReconcileInterval, retryInterval: config.PollInterval}
 	executors := make([]*executor.Executor, executor.GetDefaultCount())
+	var pacer executor.Pacer
 	for index := range executors {
-		executors[index] = executor.New()
+		executors[index] = pacer.NewExecutor()
 	}
 	store, err := drive.Open(config.getDriveOptions(executors, groups.markUnreconciled))
 	if err != nil {
