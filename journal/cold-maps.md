@@ -82,3 +82,20 @@ Existing pages are converted only by being overwritten.
 
 `TestModel` enables stripe records from the start, midway or never, and now also punches holes and checks a listing's order. Of six planted bugs, five failed all 36 seeds that
 have stripe records, and one failed 7.
+
+## The shards of the block cache
+
+The row of 32 shards above was wrong, because an overloaded machine runs few readers at once. Pebble makes 4 shards per processor only if each gets 4 MiB. The cache now has that size, and reserves the excess.
+
+`BenchmarkColdMaps/commit` with 600,000 files and 64 MiB, on an idle VM with 32 vCPUs. Single runs of 80,000 commits, in this order; the first also compacted the new database.
+
+| Shards | Readers | Commits/s | CPU µs | Reads per commit | p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 64 | 11,908 | 836 | 2.3 | 128 |
+| **128** | **64** | **30,302** | 315 | 2.05 | 78 |
+| 128 | 256 | 30,844 | 323 | 2.08 | 176 |
+| 4 | 64 | 20,120 | 472 | 2.10 | 170 |
+| 128 | 512 | 25,709 | 339 | 2.06 | 188 |
+| 4 | 256 | 22,671 | 392 | 2.02 | 381 |
+
+That is 1.5 times the rate, so **the target of twice is missed**. 62,000 reads/s is what the disk gave before. More needs one read per commit, with a small file's record beside its pages, which changes the format.
