@@ -37,3 +37,11 @@ servers and from 3 to 6 shards, each storage server has two drives, and a client
 No read shows a stripe record or a lease, and the earlier contents produced neither: no write filled two map pages. So `TestGrownClusterOpens`
 first counts those keys in the databases. The one large file is in a volume without a backup, which saves two of its copies.
 The archive has no archived Raft entries and no `cursors.json`, which are only hints, and no shard in the middle of a move.
+
+## Feature levels 2 and 3
+
+The first archive of level 2 predates that release's last changes, so `format-1-level-2-final` is from `2009b4a` itself. Both of level 3 are from `b561d7c8`.
+
+People, groups, a wall, disabled devices, the trash, the file audit, a volume that ignores case and their backups are in `format-1-level-3-sites`, with a standby that has mirrored them. One archive for everything
+would have needed other block counts in the shared checks, because the mirror's snapshots retain old blocks. The tests resume that mirror, switch to its standby, promote it, and restore the backups into an empty cluster.
+No archive has a promoted or fenced site, an unfinished round, or a snapshot that a failback has kept. The counters that prove a disk current are removed, as by a reboot.

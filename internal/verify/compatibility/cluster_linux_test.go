@@ -68,6 +68,14 @@ func (c testCluster) runFailing(member string, arguments ...string) string {
 	return string(output)
 }
 
+func (c testCluster) requireDenied(member, path string) {
+	const permissionDeniedExitCode = 4
+	command := c.newCommand(member, "cat", path)
+	output, err := command.CombinedOutput()
+	require.Error(c.t, err)
+	require.Equal(c.t, permissionDeniedExitCode, command.ProcessState.ExitCode(), "%s reads %s: %s", member, path, output)
+}
+
 func (c testCluster) addReader(member, volume string) {
 	invitation := c.run(administrator, "", "member", "invite", member, "--volume", volume, "--role", "reader")
 	words := strings.Fields(c.run(member, invitation, "join", "--device", "laptop"))

@@ -40,7 +40,11 @@ func writeDeletedVolume(t *testing.T, cluster testCluster) {
 
 func TestFeatureLevel2RecordsOpen(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	cluster := startCluster(t, extractArchive(t, featureLevel2Archive))
+	forEachArchive(t, featureLevel2Archive, checkFeatureLevel2Records)
+}
+
+func checkFeatureLevel2Records(t *testing.T, directory string) {
+	cluster := startCluster(t, directory)
 	checkHoldAndSchedule(t, cluster)
 	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkSnapshots(t, volume) })
 	require.Contains(t, cluster.runFailing(restoredMember, "cat", restoredPath), "backup confirm")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,20 +20,22 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
-const permissionDeniedExitCode = 4
-
 // The names of the archives in testdata.
 const (
 	format1Archive       = "format-1"
 	featureLevel1Archive = "format-1-level-1"
 	featureLevel2Archive = "format-1-level-2"
+	// thirdReleaseArchive has feature level 2 too. That release's final commit wrote it.
+	thirdReleaseArchive  = "format-1-level-2-final"
+	featureLevel3Archive = "format-1-level-3"
 )
 
 func getArchivePath(name string) string { return "testdata/" + name + ".tar.gz" }
 
-// forEachArchive runs test on a new copy of each stored cluster.
-func forEachArchive(t *testing.T, test func(t *testing.T, directory string)) {
-	for _, name := range []string{format1Archive, featureLevel1Archive, featureLevel2Archive} {
+// forEachArchive runs test on a new copy of the stored cluster oldestName, and of each later one.
+func forEachArchive(t *testing.T, oldestName string, test func(t *testing.T, directory string)) {
+	names := []string{format1Archive, featureLevel1Archive, featureLevel2Archive, thirdReleaseArchive, featureLevel3Archive}
+	for _, name := range names[slices.Index(names, oldestName):] {
 		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
 	}
 }
@@ -51,7 +54,7 @@ func extractArchive(t *testing.T, name string) (directory string) {
 
 func TestClusterOpens(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	forEachArchive(t, checkClusterOpens)
+	forEachArchive(t, format1Archive, checkClusterOpens)
 }
 
 func checkClusterOpens(t *testing.T, directory string) {
@@ -61,9 +64,7 @@ func checkClusterOpens(t *testing.T, directory string) {
 	for _, member := range []string{administrator, reader, "recovered"} {
 		cluster.withVolume(member, func(volume *blindfs.Volume) { checkContents(t, volume) })
 	}
-	command := cluster.newCommand(revokedMember, "cat", volumeName+":"+annotatedPath)
-	require.Error(t, command.Run())
-	require.Equal(t, permissionDeniedExitCode, command.ProcessState.ExitCode())
+	cluster.requireDenied(revokedMember, volumeName+":"+annotatedPath)
 
 	// A rekey shows that the stored files, names and keyring can also be changed.
 	cluster.run(administrator, "", "volume", "rekey", volumeName)
@@ -96,7 +97,7 @@ func eraseCluster(t *testing.T, directory string) {
 
 func TestBackupRestores(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	forEachArchive(t, func(t *testing.T, directory string) {
+	forEachArchive(t, format1Archive, func(t *testing.T, directory string) {
 		eraseCluster(t, directory)
 		checkRestore(t, startCluster(t, directory), backupName)
 	})

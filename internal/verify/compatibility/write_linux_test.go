@@ -31,10 +31,6 @@ var shouldWrite = flag.Bool("write", false, "write the archive of the current fo
 // the archive is temporary, which shows that the commands that produce it still succeed.
 func TestWriteArchive(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	archivePath := filepath.Join(t.TempDir(), "archive.tar.gz")
-	if *shouldWrite {
-		archivePath = getArchivePath(fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel))
-	}
 	directory := t.TempDir()
 	cluster := startWithUnconfirmedRestore(t, directory)
 	growCluster(t, cluster)
@@ -54,16 +50,28 @@ func TestWriteArchive(t *testing.T) {
 	writeLatestSnapshot(cluster)
 	writeDeletedVolume(t, cluster)
 	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
-	require.NoError(t, cluster.KillAll())
-	require.NoError(t, cluster.Down())
-
-	removeRunTraces(t, cluster)
-	extendCertificates(t, directory)
-	writeArchive(t, directory, archivePath)
+	killAndPrepare(t, cluster)
+	writeArchive(t, directory, selectOutputPath(t, fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel)))
 }
 
-// removeRunTraces removes the logs and the absolute paths, which Up does not need.
+func selectOutputPath(t *testing.T, name string) string {
+	if *shouldWrite {
+		return getArchivePath(name)
+	}
+	return filepath.Join(t.TempDir(), "archive.tar.gz")
+}
+
+// killAndPrepare kills the cluster, and makes its directory independent of this machine and of the date.
+func killAndPrepare(t *testing.T, cluster testCluster) {
+	require.NoError(t, cluster.KillAll())
+	require.NoError(t, cluster.Down())
+	removeRunTraces(t, cluster)
+	extendCertificates(t, cluster.Directory())
+}
+
+// removeRunTraces removes the logs, the absolute paths and what a reboot removes, which Up does not need.
 func removeRunTraces(t *testing.T, cluster testCluster) {
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.Directory(), "run")))
 	for _, node := range cluster.Nodes() {
 		require.NoError(t, os.Remove(cluster.GetLogPath(node.ID)))
 	}
