@@ -67,7 +67,8 @@ One run of each pair at 14,000/s had syncs that were two to three times as slow.
 ## The rule
 
 A few clients in a closed loop would lose the delay from their rate, so a rate alone must not start the pacing. It needs 192 active connections on one executor, and then covers the whole server, because the executor of
-Raft has few connections. In `mixed`, that is from about 10,000 mutations/s on. The tables are from a build that always paced; the rule itself was only checked against the counts of a local run.
+Raft has few connections. In `mixed`, that is from about 10,000 mutations/s on. The tables are from a build that always paced; the rule itself ran only on 12 CPUs of a busy machine. There, with 256 clients
+and runs of 3 s, `random-read` made 22,052 and 17,008/s without it and 26,503 and 31,368 with it, at 79 to 82 µs of metadata CPU time against 45 to 51. `truncate` made 7,774 and 8,919/s against 6,408 and 9,398.
 
 ## Allocations
 
