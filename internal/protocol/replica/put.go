@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
@@ -36,14 +37,21 @@ func (c *Client) Put(ctx context.Context, request *wire.PutRequest) (placementEp
 	if err != nil {
 		return 0, err
 	}
-	p := &quorumPut{client: c, request: request, backoff: newBackoff()}
+	p := quorumPutPool.Get().(*quorumPut)
+	p.client, p.request, p.backoff = c, request, newBackoff()
 	p.adoptPlacement(cluster)
 	err = p.Run(ctx, c.pool, p)
 	if p.request = nil; err != nil { // An attempt in flight must not keep the blocks.
 		return 0, err
 	}
+	if p.IsReusable() && p.AttemptCount == 1 && p.keyWait == nil { // Otherwise a request for a key can still wake it.
+		*p = quorumPut{}
+		quorumPutPool.Put(p)
+	}
 	return request.PlacementEpoch, nil
 }
+
+var quorumPutPool = sync.Pool{New: func() any { return new(quorumPut) }}
 
 // putStage is the state of a quorumPut. Under each map it starts in stageUnplaced, stageKeys or stageDirect.
 type putStage int
