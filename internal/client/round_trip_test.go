@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -59,6 +62,31 @@ func TestRoundTripsOfADistantClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFirstTruncateOfAnotherClientsFileDoesNotConflict(t *testing.T) {
+	var commitCount, submissionCount atomic.Int64
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		switch request.(type) {
+		case *wire.CommitRequest:
+			commitCount.Add(1)
+		case *wire.SubmitRequest:
+			submissionCount.Add(1)
+		}
+	}
+	simcluster.Run(t, simcluster.Options{Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, owner, other := t.Context(), cluster.OpenVolume("owner"), cluster.OpenVolume("other")
+		file := clienttest.CreateFile(t, owner, []byte("data"))
+		_, err := other.StatContent(ctx, file)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, owner.Truncate(ctx, file, 3*format.BlockSize))
+		require.Zero(t, submissionCount.Load(), "the last writer commits directly")
+
+		commitCount.Store(0)
+		require.NoError(t, other.Truncate(ctx, file, 3*format.BlockSize+1))
+		require.EqualValues(t, 1, commitCount.Load())
+	})
 }
 
 func TestUploadLimitRisesOnlyOnAFastLink(t *testing.T) {

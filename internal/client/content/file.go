@@ -50,6 +50,8 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
+	// lookupTime is when a reply other than that to a commit last had the state, in Unix nanoseconds.
+	lookupTime atomic.Int64
 	// combinerID is the combiner that the shard leader last announced, or 0.
 	combinerID atomic.Uint64
 	// stalledTransfer is the last transfer under a lease that reached no storage quorum, or nil.
@@ -98,7 +100,19 @@ func (f *file) openState(ctx context.Context, sealed *wire.FileState) (*fileStat
 		f.Volume.GetFile(f.ID).RecordChange() // The volume may have evicted f.File.
 	}
 	f.recordState(state)
+	f.lookupTime.Store(time.Now().UnixNano())
 	return state, nil
+}
+
+// maxForeignStateAge is how long a state that another client has committed counts as probably current.
+const maxForeignStateAge = time.Second
+
+// hasOldForeignState reports whether the client did not make the last change that it knows, and has not seen the file lately.
+// A read lease may keep the state current without a lookup.
+func (f *file) hasOldForeignState() bool {
+	client, leases, state := f.Volume.Client, f.store.leases, f.lastState.Load()
+	return state != nil && client.HasCachedMetaFeatureLevel(format.FeatureLevel3) && !client.IsOwnSession(state.writerSession) &&
+		time.Since(time.Unix(0, f.lookupTime.Load())) > maxForeignStateAge && !leases.IsEnabled() && !leases.IsPinned(getLeasedObject(f.ID))
 }
 
 // recordState keeps state as lastState unless that is newer. A pin or a stale lookup can return an older state

@@ -197,7 +197,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 	if t.isCreation {
 		return &base{state: &fileState{Info: Info{BlockCount: 1}}}, nil
 	}
-	first, isShared := &t.mutations[0], t.file.isShared.Load()
+	first := &t.mutations[0]
+	// A truncate that conflicts takes two more round trips, and the queue at most one.
+	isShared := t.file.isShared.Load() || first.kind == kindTruncate && t.file.hasOldForeignState()
 	if t.disclosures.count > 0 {
 		// An earlier attempt has used up some of the append's limited drafts (disclosure.go). A direct commit
 		// could lose another to a conflict, which the queue's lease prevents.
