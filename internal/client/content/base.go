@@ -18,6 +18,8 @@ type base struct {
 	blocks blockList
 	// damage holds the error for each block that could not be read, and so has no plaintext.
 	damage map[uint64]error
+	// isPredicted is set unless a lookup or grant has named the versions.
+	isPredicted bool
 }
 
 // getBaseIndices returns the ascending indices of the blocks that mutations need under state.
@@ -59,8 +61,7 @@ func (t *transaction) getCachedBase() *base {
 		}
 		blocks = append(blocks, block{index, writeID, plaintext})
 	}
-	result := &base{state: state, indices: indices, blocks: blocks}
-	return result
+	return &base{state: state, indices: indices, blocks: blocks, isPredicted: true}
 }
 
 // loadBase fetches the base of mutations at the versions in current, or in a new lookup if current is

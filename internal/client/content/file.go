@@ -52,6 +52,7 @@ type file struct {
 	isShared atomic.Bool
 	// lookupTime is when a reply other than that to a commit last had the state, in Unix nanoseconds.
 	lookupTime atomic.Int64
+	backoff    predictionBackoff
 	// combinerID is the combiner that the shard leader last announced, or 0.
 	combinerID atomic.Uint64
 	// stalledTransfer is the last transfer under a lease that reached no storage quorum, or nil.

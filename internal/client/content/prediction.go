@@ -51,6 +51,7 @@ func (t *transaction) predictBase(ctx context.Context) (*base, error) {
 		return nil, nil
 	}
 	result, extents := newBase(mutations, predicted)
+	result.isPredicted = true
 	var err error
 	if result.blocks, err = f.getBlocks(ctx, &t.buffers, extents, fetchPredicted, nil); isMisprediction(err) {
 		f.engine.maps.recordMisprediction(f, result.indices)

@@ -185,6 +185,9 @@ func (t *transaction) applyToSelectedBase(ctx context.Context) (outcome, error) 
 	if t.isRefusedEdit(err) {
 		result, err = outcome{isConflict: true}, nil
 	}
+	if err == nil && start.isPredicted && t.mutations[0].kind == kindWrite {
+		t.file.backoff.recordPrediction(result.isApplied)
+	}
 	if err == nil && !result.isApplied {
 		t.file.isShared.Store(true)
 		t.file.engine.maps.recordMisprediction(t.file, start.indices)
@@ -204,6 +207,9 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 		// An earlier attempt has used up some of the append's limited drafts (disclosure.go). A direct commit
 		// could lose another to a conflict, which the queue's lease prevents.
 		return nil, nil
+	}
+	if first.kind == kindWrite && t.file.backoff.skipPrediction() {
+		return t.loadBase(ctx, t.mutations, nil, fetchNormal)
 	}
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
 		if cached := t.getCachedBase(); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
