@@ -5,7 +5,7 @@
 The clients of `mixed` took about three times the CPU time of a program that makes the same calls and nothing else, and [two](lean-client.md) [attempts](cost-per-call.md) had found only a flat profile.
 `small-files` ran at 0.84 to 0.96 times the third release's rate.
 
-**The client is about 7% cheaper, so its share of the target is missed.** `small-files` has lost a call.
+**The client is about 7% cheaper, so its share of the target is missed.** `small-files` has lost a call, and fewer mutations of `mixed` conflict.
 
 All figures are from 12 vCPUs of an Intel guest at 2.1 GHz whose other CPUs were overloaded, with the cluster on tmpfs unless they say otherwise. Two builds are compared by running their `bench` processes
 at the same time against one cluster. Two processes of one build differ by up to 2%.
@@ -41,6 +41,19 @@ So I infer that the cost is some hundreds of dependent cache misses per mutation
 | All five, four processes of 256 clients | 288 / 291 | 266 / 270 |
 
 The second comparison showed no gain, and I do not know why. The rows were not timed singly.
+
+A forwarded put's state is reused too, which was 5% of the allocated bytes and was not timed. Allocation per mutation fell from 14.1 to 8.5 kB, so collections are two fifths rarer.
+
+## Conflicts
+
+About 3% of the mutations conflicted after their put and commit, and then went through the queue. They take about twice the round trips of a write, so they are candidates for the p99.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| A client's first truncate of a log used the state from its opening | It enters the queue if another client committed that state, and the lookup is over 1 s old | 4.06 / 4.22 round trips per truncate | 2.85 / 2.82 |
+| Four agreeing lookups were enough to predict a shared file again | Repeated conflicts suspend a file's predictions for 8 to 256 writes | 1.1% of the mutations were conflicting writes; 3.93 calls each | 0.3%; 3.95 calls |
+
+The first row is from 512 clients, with a version that left out states from a combiner. The second is one pair of runs with 64. The machine was too busy to show the effect on the p99.
 
 ## `WriteFile` without a lookup
 

@@ -26,7 +26,7 @@
 //
 //   - Reads: read.go resolves a block map (block_map.go) and fetches its blocks (fetch.go, cache.go).
 //     pin.go does so at a pinned generation.
-//   - Cached maps (map_cache.go) let a write skip its lookup (prediction.go), and a read fetch beside
+//   - Cached maps (map_cache.go) let a write skip its lookup (prediction*.go), and a read fetch beside
 //     its lookup (speculative_read.go).
 //   - Merging the extents of small writes: defragment*.go.
 //   - Resealing blocks under the newest keys: rekey.go. It shares reseal.go with defragmentation.
