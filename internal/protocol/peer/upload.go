@@ -93,6 +93,9 @@ func (u *Upload) RecordInterval(status Status, isWAN bool, slowThreshold time.Du
 	return ContinueUpload
 }
 
+// GetAge returns the sum of the recorded intervals.
+func (u *Upload) GetAge() time.Duration { return u.age }
+
 // RecordSample takes the time that a sample took beyond a round trip.
 func (u *Upload) RecordSample(duration time.Duration, hasFailed bool) {
 	u.hasNewSample, u.sampleDuration, u.hasSampleFailed = true, max(duration, 0), hasFailed

@@ -148,16 +148,23 @@ func (p *quorumPut) watchForwarder(ctx context.Context) {
 	if !p.IsDue(f.intervalEndTime) {
 		return
 	}
-	switch f.upload.RecordInterval(p.getStatus(f.forwarderIndex), p.client.meta.IsOnWAN(), p.client.latency.GetSlowThreshold(p.Now)) {
-	case peer.SendCopies:
+	switch action := f.upload.RecordInterval(p.getStatus(f.forwarderIndex), p.client.meta.IsOnWAN(), p.client.latency.GetSlowThreshold(p.Now)); {
+	case action == peer.SendCopies || p.isSmallUploadLate():
 		p.endForwarding()
 		return
-	case peer.SendSample:
+	case action == peer.SendSample:
 		hedge.Send(ctx, &p.Call, hedge.Target{Address: p.selectSampleServer().Address, Timeout: peer.SampleTimeout, Tag: &f.upload}, wire.GetReceiptKey, sampleRequest)
 	}
 	p.client.pool.ProbeServer(p.location.current[f.forwarderIndex].Address, rpc.RoleStorage)
 	f.intervalEndTime = p.Now.Add(timing.ProbeInterval)
 	p.WakeAt(f.intervalEndTime)
+}
+
+// isSmallUploadLate needs no evidence of a fault, because the copies of a few blocks cost little on a LAN. A caller can wait for
+// several puts in a row, such as two batches of a combiner.
+func (p *quorumPut) isSmallUploadLate() bool {
+	return p.request.Range.BlockCount <= peer.SampleSize/format.BlockSize && !p.client.meta.IsOnWAN() &&
+		p.forwarded.upload.GetAge() >= 2*p.client.latency.GetHedgeDelay(peer.MaxLANUploadAge)
 }
 
 // selectSampleServer returns the most idle responsive peer. On a busy connection, a sample would wait behind another fragment.

@@ -70,6 +70,22 @@ func TestHungStorageServerDelaysWritesBriefly(t *testing.T) {
 	}
 }
 
+func TestHungForwarderDelaysSmallWriteByOneInterval(t *testing.T) {
+	simcluster.Run(t, directPutOptions, func(t *testing.T, cluster *simcluster.Cluster) {
+		cluster.Net.SetFaults(simnet.Faults{MinDelay: time.Millisecond})
+		volume, data := cluster.OpenVolume("writer"), make([]byte, 4096)
+		file := createFile(t, volume, "file", make([]byte, 2*len(data)))
+		for index := range 20 {
+			if index == 10 {
+				cluster.Net.Pause("storage1")
+			}
+			start := time.Now()
+			require.NoError(t, volume.WriteAt(t.Context(), file, data, 0))
+			require.Less(t, time.Since(start), 100*time.Millisecond)
+		}
+	})
+}
+
 // Each client still has the receipt key of the server's previous process.
 func TestWritesAfterStorageRestartNeedNoRepair(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"as near as its peers": time.Millisecond, "farther than its peers": 10 * time.Millisecond} {
