@@ -207,6 +207,7 @@ def measure_faults(cluster: Cluster, options: argparse.Namespace) -> None:
     for index, name in enumerate(["none", *names]):
         end = BASELINE_SECONDS + WINDOW_SECONDS * index
         print_window(name, results, max(end - WINDOW_SECONDS, 0), FAULT_SECONDS, end)
+    print("handovers:", *(f"{reason} {cluster.count_log_lines(reason)};" for reason in ("cut off from clients", "starved process", "reason=rank")))
 
 
 @contextmanager
