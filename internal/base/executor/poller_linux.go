@@ -20,6 +20,7 @@ var eventIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 type poller struct {
 	descriptor int
 	events     [maxEventsPerTurn]unix.EpollEvent
+	idle       idleWaiter
 
 	// closeMutex keeps a late interruptWait from writing to a reused descriptor.
 	closeMutex          sync.RWMutex
@@ -38,6 +39,10 @@ func newPoller() (_ *poller, err error) {
 		p.close()
 		return nil, os.NewSyscallError("eventfd", err)
 	}
+	if err = p.idle.open(p.descriptor); err != nil {
+		p.close()
+		return nil, err
+	}
 	return p, nil
 }
 
@@ -53,13 +58,21 @@ func (p *poller) remove(descriptor int) {
 	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // It fails only for a descriptor that is not watched.
 }
 
-// wait appends the ready descriptors to ready, without callbacks. A signal can end it early.
-func (p *poller) wait(timeout time.Duration, ready []readyWatch) []readyWatch {
+// readEvents fills p.events, and returns their number.
+func (p *poller) readEvents(timeout time.Duration) (count int, err error) {
+	if p.idle.recordWait() {
+		return p.idle.readEvents(p.events[:], timeout)
+	}
 	milliseconds := -1
 	if timeout != noTimeout {
 		milliseconds = int((min(timeout, time.Hour) + time.Millisecond - 1) / time.Millisecond)
 	}
-	count, err := unix.EpollWait(p.descriptor, p.events[:], milliseconds)
+	return unix.EpollWait(p.descriptor, p.events[:], milliseconds)
+}
+
+// wait appends the ready descriptors to ready, without callbacks. A signal can end it early.
+func (p *poller) wait(timeout time.Duration, ready []readyWatch) []readyWatch {
+	count, err := p.readEvents(timeout)
 	if errors.Is(err, unix.EINTR) {
 		return ready
 	} else if err != nil {
@@ -91,7 +104,7 @@ func (p *poller) interruptWait() {
 func (p *poller) close() {
 	p.closeMutex.Lock()
 	defer p.closeMutex.Unlock()
-	_, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor) // Neither holds data.
+	_, _, _ = p.idle.file.Close(), unix.Close(p.descriptor), unix.Close(p.interruptDescriptor) // None holds data.
 	p.interruptDescriptor = -1
 }
 
