@@ -133,7 +133,9 @@ var handoverReasons = []handoverReason{
 		if l.isFirstGroup && !c.hadLongOutage {
 			requiredTicks += firstGroupDelayTicks
 		}
-		return c.rank < l.rank && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
+		// Elections, and servers that hand over at the same time, can take a leader beyond its limit.
+		isExcess := l.rank > 0 && l.shardCount > l.shardLimit && !l.isFirstGroup && c.isAssigned
+		return (c.rank < l.rank || isExcess) && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
 			(c.rank == 0 || c.isBelowShardLimit(l)) && (c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
 	}},
 }

@@ -40,6 +40,7 @@ func TestSelectSuccessor(t *testing.T) {
 		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.tickDelay = 2, slow }, 0, ""},
 		{"rank of a server at its limit", func(l leader, a, _ candidate) { l.rank, a.shardCount = 2, 3 }, 0, ""},
 		{"rank of a preferred server at its limit", func(l leader, a, _ candidate) { l.rank, a.rank, a.shardCount = 1, 0, 3 }, 1, "rank"},
+		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "rank"},
 		{"rank refused", func(l leader, _, _ candidate) { l.rank, l.refusesRebalancing = 3, true }, 0, ""},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,30 @@ func TestGroupsOfFailedServerAreSpread(t *testing.T) {
 		requireEqualShares(c.servers[1:])
 		c.start(c.servers[0])
 		requireEqualShares(c.servers)
+	})
+}
+
+func TestStarvedServersOverloadNoOther(t *testing.T) {
+	const shardCount = 9
+	runCluster(t, clusterOptions{serverCount: 5, groupCount: shardCount + 1}, func(t *testing.T, c *testCluster) {
+		countShards := func(tickDelaysMs ...int64) []int {
+			for range 4 * rebalanceTicks {
+				for index, delay := range tickDelaysMs {
+					c.servers[index].node.Load().health.tickDelay.Store(delay * int64(time.Millisecond))
+				}
+				time.Sleep(tickInterval / 2)
+			}
+			counts := make([]int, len(c.servers))
+			for shard := range shardCount {
+				counts[slices.Index(c.servers, c.waitForLeader(c.servers, shard+1))]++
+			}
+			return counts
+		}
+		require.Equal(t, []int{1, 2, 2, 2, 2}, countShards())
+		counts := countShards(8, 20, 20, 8, 0)
+		require.Equal(t, 3, counts[4], "shards per server: %v", counts)
+		counts = countShards(0, 20, 20, 0, 0)
+		require.Equal(t, []int{3, 0, 0, 3, 3}, counts)
 	})
 }
 
