@@ -55,6 +55,9 @@ The first version gave a server 4 of 9 shards when two others decided in the sam
 A small put waited 150 to 200 ms for a hung forwarder, and an append can wait for two. On a LAN, a put of up to 8 blocks now sends its copies at the first check, every 50 ms, at which its age is twice the hedge delay of reads.
 On 12 CPUs of a busy machine at 8,000/s, a hung and a slow server cost 314 / 439 and 390 / 545 ms before, and 158 / 140 and 234 / 243 ms after.
 
+Its cost in a closed loop is not settled. Alternating runs under a rising foreign load made 9,725 / 6,178 / 4,994 mutations/s before, and 6,787 / 4,661 / 4,809 after. Side by side on one cluster, in one run,
+the old clients made 2,535 with 6.7 messages each, and the new ones 2,841 with 6.4.
+
 ## The idle metadata server
 
 Three quarters of its context switches were the Go runtime's monitor thread, which polls while a goroutine blocks in `epoll_wait`. An executor with under 1,000 wakeups a second now waits in the runtime's poller.
