@@ -89,3 +89,6 @@ A rename that applies before the shard of the names knows of the recovery is con
 | A Bloom filter of the evicted files | It only narrows a refusal in a client that the procedure restarts anyway. |
 
 **Tests.** `TestDirectoryRenamePublishesNoOlderStateOfOwnFile`, `TestDirectoryRenameDuringOutagePublishesNoOlderState`, `TestClientIsRefusedAfterLossOfEvictedCommit` and `TestClientIsRefusedAfterLossOfWriteKnownFromAbort`. The second also passes without the leader's refusal, because the simulated shard learns of the sessions' end before a rename arrives.
+
+**Open: a lost creation.** A model testing this fix wrote ten new files into a directory on a mount, lost their creations, and renamed the directory without an error. A lost overwrite got `EIO`.
+The client records no creation, and takes a file that does not exist for a removed one. `TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile` is expected to fail.

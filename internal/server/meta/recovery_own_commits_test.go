@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -129,6 +130,29 @@ func TestDirectoryRenamePublishesNoOlderStateOfOwnFile(t *testing.T) {
 		require.NoError(s, s.renameInRoot(intactWriter, "intact", "intact.1"))
 		require.NoError(s, writer.Truncate(ctx, lost, 0))
 		require.NoError(s, s.renameInRoot(writer, "temporary", "published"))
+	})
+}
+
+func TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithLaggingShard(t, func(s *laggingShardScenario) {
+		ctx := s.Context()
+		stored, err := s.admin.FetchVolume(ctx, simcluster.VolumeName)
+		require.NoError(s, err)
+		directory, err := s.volume.Create(ctx, format.RootID, "temporary", namespace.NewInode{Mode: fs.ModeDir | 0o755})
+		require.NoError(s, err)
+		s.isShardPinned.Store(true)
+		s.contentShard.Store(getNameShard(stored.Id))
+		s.isolateReplica()
+		_, err = s.volume.Create(ctx, directory.ID, "file", namespace.NewInode{Data: []byte("lost")})
+		require.NoError(s, err)
+		s.loseMajority()
+		time.Sleep(time.Minute)
+
+		_, err = s.volume.Lookup(ctx, directory.ID, "file")
+		require.ErrorIs(s, err, errcode.NotFound)
+		err = s.renameInRoot(s.volume, "temporary", "published")
+		knownbug.ExpectFailure(s, "redo2", func(t require.TestingT) { require.ErrorIs(t, err, errcode.DataMissing) })
 	})
 }
 
