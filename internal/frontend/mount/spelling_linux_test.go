@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/client/naming"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestMountOfVolumeThatIgnoresCase(t *testing.T) {
@@ -38,4 +39,7 @@ func TestMountOfVolumeThatIgnoresCase(t *testing.T) {
 	require.Equal(t, []string{"MATTER"}, f.listNames(f.onB("matter")))
 	require.NoError(t, os.Remove(f.onA("LINK")))
 	require.NoFileExists(t, f.onA("Link"))
+
+	err := unix.Renameat2(unix.AT_FDCWD, f.onA("Matter/MATTER"), unix.AT_FDCWD, f.onA("Matter/Matter"), unix.RENAME_NOREPLACE)
+	knownbug.ExpectFailure(t, "case1", func(t require.TestingT) { require.NoError(t, err) })
 }
