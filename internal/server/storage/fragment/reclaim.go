@@ -147,7 +147,8 @@ func (s *Store) choosePolicy(isExhaustive bool) reclaimPolicy {
 	otherBytes := space.indexBytes + space.ballastBytes + usage.ReserveFileBytes + minRetainedSpares*int64(s.options.SegmentSize)
 	toleratedBytes := s.reclaimer.planRound(liveBytes, usedBytes, otherBytes)
 
-	policy := reclaimPolicy{isExhaustive: isExhaustive, roundBytes: max(usedBytes/copyDivisor, int64(s.options.SegmentSize))}
+	// Each round costs a checkpoint, so one that may take extra space copies more.
+	policy := reclaimPolicy{isExhaustive: isExhaustive, roundBytes: max(usedBytes/copyDivisor+s.reclaimer.extraBytes/4, int64(s.options.SegmentSize))}
 	policy.maxMovedBytes, policy.usesReserveFiles = space.getCompactionBudget(usage)
 	if isExhaustive || space.isExhausted() {
 		return policy
