@@ -48,6 +48,27 @@ One store on an in-memory disk, under uniform overwrites that stop for 1.5 of ev
 
 **Where the bound of 1.5 applies, nothing has changed, so the goal of 2.5 device bytes per byte put is still missed there.** The [second log](tail-latency.md#compaction) is not built: its model gains 18% at best.
 
+## Fewer checkpoints
+
+In a steady profile, Pebble took 9% of the storage servers' CPU time and copying 5%. Each round ends with a checkpoint, and its limit of 1/32 of the data to copy made most rounds repeat. A round may now also copy a quarter of
+the extra garbage. In one pair of runs on a busy machine, the rounds of six servers fell from 4.6 to 2 per second, and Pebble's share to about 6%.
+
+## Result
+
+Both changes, alternating with the same commit without them, 12 s after 27 s. The host took 0.1 to 1 vCPU away.
+
+| Load | Mutations/s | p99 ms | Storage CPU µs | Copied per byte put | Device bytes per byte put | Discarded MB/s | Disk use over the data |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Closed loop, before | 21,600 / 17,700 | 58 / 86 | 329 / 348 | 0.39 / 0.67 | 1.64 / 2.00 | 25 / 255 | 2.3 / 2.1 |
+| **After** | 26,100 / 24,200 | 49 / 60 | 275 / 274 | 0.26 / 0.22 | 1.49 / 1.51 | 24 / 34 | 2.4 / 2.5 |
+| 16,000 offered, before | 16,000 | 66 | 408 | 0.65 | 2.04 | 27 | 2.0 |
+| **After** | 16,000 | 93 | 399 | 0.42 | 1.77 | 14 | 2.2 |
+
+The device's bytes include the metadata servers'. **The p99 at a fixed rate was worse in its one pair**, and I do not know why: that run still grew into new files, and its checkpoints were larger. The runs before also waited longer for the host.
+After 20 s of `small-write` above the bound, `du` fell from 1.83 to 1.34 times the data within 10 s.
+
+What remains is flat. Three quarters of a storage server's CPU time is its executor's, of which the store takes a sixth, and sockets, TLS and dispatch most of the rest. The log's writer takes 11 to 16%.
+
 ## Not kept: pacing the syncs
 
 A throwaway build started a storage server's writes at fixed intervals. The rows above cannot separate its effect from that of the discards. On 12 CPUs of a busy machine, at about 12,000/s on a new cluster,
