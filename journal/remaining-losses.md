@@ -11,7 +11,7 @@ Kind 1 is fixed or refused, and 3 is beyond a fix.
 | ID | Kind | Evidence | Test |
 | --- | --- | --- | --- |
 | redo2, combined and resent writes | 1 | Their replies name the file's generation, and the leader checks the required generation before it queues an operation. | `TestClientIsRefusedAfterLossOfCombinedWrite`, `TestClientIsRefusedAfterLossOfResentWrite` |
-| redo2, directories | 1; open for a lost creation | The client [checks its commits itself](bugs/redo2-descriptor-writes-after-lost-commits.md#directories-evicted-records-and-aborts). | `TestDirectoryRenamePublishesNoOlderStateOfOwnFile` |
+| redo2, directories | 1 | The client [refuses them until it restarts](bugs/redo2-descriptor-writes-after-lost-commits.md#directories-evicted-records-and-aborts). | `TestDirectoryRenamePublishesNoOlderStateOfOwnFile` |
 | dav7, holes | 1 | Holes are hashed like data. The listing's keepalives prevent a timeout. | `TestListingHashesHoles` |
 | dav7, a damaged file | 1, later | [Only its checksum property fails](bugs/dav7-rclone-overwrites-after-failed-listing.md). | `TestDamagedFileFailsOnlyItsChecksumProperty` |
 | known12 | 3 | The first request of a vectored append [equals a whole call](split-writes.md#appends-that-are-not-traced), so it is committed before the mount can learn of another. A paused mount can exclude no other client. The count is that of a contiguous prefix. | `TestUntracedCallsWorkUntilForeignChange/VectoredAppendDuringAppend` |

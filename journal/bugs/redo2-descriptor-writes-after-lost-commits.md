@@ -76,7 +76,7 @@ The procedure restarts all clients anyway, and a refusal is better than a wrong 
 
 | Case | After a recovery |
 | --- | --- |
-| The rename of a directory | It first looks up every file of the volume that the client wrote before the recovery, once. It is refused while one may lack its commit, which includes a file that another client has changed since. |
+| The rename of a directory | It is refused if the client began any operation before the recovery. |
 | An evicted record | Every link, rename and commit of a file without a record is refused, except a truncate into the first block. |
 | An outcome from an abort, or below feature level 3 from a combiner | The file counts as lost until such a truncate. |
 
@@ -85,10 +85,9 @@ A rename that applies before the shard of the names knows of the recovery is con
 
 | Rejected, without building it | Why |
 | --- | --- |
-| Refuse every rename of a directory | A client that has lost nothing could rename none until it restarts. |
 | A Bloom filter of the evicted files | It only narrows a refusal in a client that the procedure restarts anyway. |
 
-**Tests.** `TestDirectoryRenamePublishesNoOlderStateOfOwnFile`, `TestDirectoryRenameDuringOutagePublishesNoOlderState`, `TestClientIsRefusedAfterLossOfEvictedCommit` and `TestClientIsRefusedAfterLossOfWriteKnownFromAbort`. The second also passes without the leader's refusal, because the simulated shard learns of the sessions' end before a rename arrives.
+A first version looked up each file that the client had written, and allowed the rename if all were intact. A model testing it published a directory without the files whose creation was lost: a deleted file
+counted as intact. Lost removals and renames had no record either. So a client that has lost nothing now has to restart too.
 
-**Open: a lost creation.** A model testing this fix wrote ten new files into a directory on a mount, lost their creations, and renamed the directory without an error. A lost overwrite got `EIO`.
-The client records no creation, and takes a file that does not exist for a removed one. `TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile` is expected to fail.
+**Tests.** `TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile`, `TestDirectoryRenamePublishesNoOlderStateOfOwnFile`, `TestDirectoryRenameDuringOutagePublishesNoOlderState`, `TestClientIsRefusedAfterLossOfEvictedCommit` and `TestClientIsRefusedAfterLossOfWriteKnownFromAbort`. The third also passes without the leader's refusal, because the simulated shard learns of the sessions' end before a rename arrives.

@@ -43,13 +43,6 @@ func newFileCache[Key comparable, Value any](keptCount int, handleEviction func(
 	return &fileCache[Key, Value]{entries: entries, hintedCount: uint64(hintedCount)}
 }
 
-// listEntries returns every entry, and moves none.
-func (c *fileCache[Key, Value]) listEntries() []*fileEntry[Key, Value] {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries.Values()
-}
-
 // getValue adds a missing value if initialize is not nil, and otherwise returns nil. initialize takes the zero value, and must
 // not use the cache. hint may be nil.
 func (c *fileCache[Key, Value]) getValue(key Key, hint *fileHint[Key, Value], initialize func(*Value)) *Value {

@@ -28,7 +28,7 @@ type ownCommits struct {
 	mutex sync.Mutex
 	// generations has the highest generation between each two recoveries. A file that includes it includes the lower ones.
 	generations []uint64
-	// sessionID is the oldest session with a commit that no later commit or check has found in the file, or 0.
+	// sessionID is the oldest session with a commit that no later commit has found in the file, or 0.
 	sessionID uint64
 	// unnamedSessionID is the oldest session with a commit that none of generations is known to include, or 0.
 	unnamedSessionID uint64
@@ -103,11 +103,6 @@ func (t *transaction) recordOwnCommit(requiredGeneration uint64, isSuperseding b
 		return
 	}
 	f, sessionID := t.file, t.operation.ID.Session
-	for first := &f.engine.firstCommitSessionID; ; {
-		if old := first.Load(); old != 0 && old <= sessionID || first.CompareAndSwap(old, sessionID) {
-			break
-		}
-	}
 	commits := f.engine.ownCommits.getValue(ownCommitKey{f.Volume.ID, f.ID}, &f.ownCommitsHint, func(*ownCommits) {})
 	commits.mutex.Lock()
 	defer commits.mutex.Unlock()

@@ -22,9 +22,9 @@ type Engine struct {
 	merges mergeQueue
 	// ownCommits records the acknowledged commits to the files that the client has written most recently.
 	ownCommits *fileCache[ownCommitKey, ownCommits]
-	// firstCommitSessionID is the oldest session of any record, and firstEvictedSessionID that of an evicted one, or 0.
-	firstCommitSessionID, firstEvictedSessionID atomic.Uint64
-	ownChanges                                  *fileCache[ownCommitKey, ownChanges]
+	// firstEvictedSessionID is the oldest session of an evicted record, or 0.
+	firstEvictedSessionID atomic.Uint64
+	ownChanges            *fileCache[ownCommitKey, ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
 }

@@ -116,10 +116,10 @@ func (t *Tree) Rename(ctx context.Context, oldParent format.FileID, oldName stri
 	})
 }
 
-// checkMovedEntries refuses to move a directory while a recovery before sessionID may have lost an own commit to any file of
-// the volume, because the client does not know which files are below it. children are the predicted ones of entries.
+// checkMovedEntries refuses to move a directory if a recovery before sessionID may have lost any operation of the client. No
+// record tells which writes, creations and removals were below it. children are the predicted ones of entries.
 func (t *Tree) checkMovedEntries(ctx context.Context, sessionID uint64, entries []entryName, children []format.FileID) error {
-	if !t.contents.MayHaveLostCommits(sessionID) {
+	if !t.volume.Client.MayHaveLostOperations(sessionID) {
 		return nil
 	}
 	for index, entry := range entries {
@@ -131,7 +131,7 @@ func (t *Tree) checkMovedEntries(ctx context.Context, sessionID uint64, entries 
 			return newChangedEntryError(EntryCondition{Name: entry.name})
 		}
 		if response.Views[0].Inode.GetType() == wire.Inode_DIRECTORY {
-			return t.contents.VerifyOwnCommits(ctx, sessionID)
+			return errcode.New(errcode.DataMissing, "force-rejoin may have lost changes of this client below the directory %q; restart the client, and repeat its jobs", entry.name)
 		}
 	}
 	return nil

@@ -72,6 +72,8 @@ type Client struct {
 	sessions   *sessionKeeper
 	slots      *slotPool
 	aborts     abortSet
+	// firstOperationSessionID is the oldest session in which an operation has begun, or 0.
+	firstOperationSessionID atomic.Uint64
 	// holdSequence is the last wire.UpdateHoldsRequest.Sequence that was issued, less 1.
 	holdSequence atomic.Uint64
 	// recoverSession is nil until SetSessionRecovery.

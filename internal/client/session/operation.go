@@ -43,6 +43,7 @@ func (c *Client) BeginOperation(ctx context.Context, shard uint32, guard Guard) 
 	if err := guard(ctx, session); err != nil {
 		return nil, err
 	}
+	c.recordOperationSession(session)
 	slot, sequence, err := c.slots.acquire(ctx, shard)
 	if err != nil {
 		return nil, err

@@ -24,3 +24,17 @@ func (c *Client) GetLastSessionID() uint64 {
 	}
 	return 0
 }
+
+func (c *Client) recordOperationSession(sessionID uint64) {
+	for first := &c.firstOperationSessionID; ; {
+		if old := first.Load(); old != 0 && old <= sessionID || first.CompareAndSwap(old, sessionID) {
+			return
+		}
+	}
+}
+
+// MayHaveLostOperations reports whether a recovery by force-rejoin separates the client's first operation from sessionID.
+func (c *Client) MayHaveLostOperations(sessionID uint64) bool {
+	firstID := c.firstOperationSessionID.Load()
+	return firstID != 0 && sessionID > firstID && format.IsRecoveryBetween(firstID, sessionID)
+}

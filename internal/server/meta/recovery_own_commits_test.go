@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -115,10 +114,10 @@ func (s *laggingShardScenario) renameInRoot(volume *client.Volume, source, desti
 
 func TestDirectoryRenamePublishesNoOlderStateOfOwnFile(t *testing.T) {
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
-		ctx, writer, intactWriter := s.Context(), s.volume, s.cluster.OpenVolume("intact")
-		intact, lost := s.createInDirectory("intact", false), s.createInDirectory("temporary", false)
+		ctx, writer, idle := s.Context(), s.volume, s.cluster.OpenVolume("idle")
+		lost := s.createInDirectory("temporary", false)
 		s.createInOtherShard(simcluster.VolumeName, "plain", nil)
-		require.NoError(s, intactWriter.WriteAt(ctx, intact, []byte("kept"), 0))
+		require.NoError(s, idle.EnsureSession(ctx))
 		s.isolateReplica()
 		require.NoError(s, writer.WriteAt(ctx, lost, []byte("lost"), 0))
 		s.loseMajority()
@@ -127,9 +126,7 @@ func TestDirectoryRenamePublishesNoOlderStateOfOwnFile(t *testing.T) {
 		require.ErrorIs(s, s.renameInRoot(writer, "temporary", "published"), errcode.DataMissing)
 		require.ErrorIs(s, writer.Rename(ctx, format.RootID, "plain", format.RootID, "temporary", namespace.RenameExchange), errcode.DataMissing)
 		require.NoError(s, s.renameInRoot(writer, "plain", "plain.1"))
-		require.NoError(s, s.renameInRoot(intactWriter, "intact", "intact.1"))
-		require.NoError(s, writer.Truncate(ctx, lost, 0))
-		require.NoError(s, s.renameInRoot(writer, "temporary", "published"))
+		require.NoError(s, s.renameInRoot(idle, "temporary", "published"))
 	})
 }
 
@@ -152,7 +149,7 @@ func TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile(t *testing.T) {
 		_, err = s.volume.Lookup(ctx, directory.ID, "file")
 		require.ErrorIs(s, err, errcode.NotFound)
 		err = s.renameInRoot(s.volume, "temporary", "published")
-		knownbug.ExpectFailure(s, "redo2", func(t require.TestingT) { require.ErrorIs(t, err, errcode.DataMissing) })
+		require.ErrorIs(s, err, errcode.DataMissing)
 	})
 }
 
@@ -206,7 +203,7 @@ func TestClientIsRefusedAfterLossOfEvictedCommit(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		require.ErrorContains(s, s.renameInRoot(writer, "temporary", "file"), "too many files")
-		require.ErrorContains(s, s.renameInRoot(writer, "first", "moved"), "too many files")
+		require.ErrorContains(s, s.renameInRoot(writer, "first", "moved"), "below the directory")
 		_, err := writer.Link(ctx, file, format.RootID, "link", false)
 		require.ErrorContains(s, err, "too many files")
 		require.ErrorContains(s, writer.WriteAt(ctx, file, []byte("next"), 4), "too many files")
@@ -232,7 +229,7 @@ func TestClientIsRefusedAfterLossOfWriteKnownFromAbort(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		require.ErrorContains(s, s.renameInRoot(writer, "temporary", "file"), "may have lost a commit")
-		require.ErrorContains(s, s.renameInRoot(writer, "directory", "moved"), "may have lost a commit")
+		require.ErrorContains(s, s.renameInRoot(writer, "directory", "moved"), "below the directory")
 		require.ErrorContains(s, writer.WriteAt(s.Context(), file, []byte("next"), 4), "may have lost a commit")
 		require.NoError(s, writer.Truncate(s.Context(), file, 0))
 		require.NoError(s, s.renameInRoot(writer, "temporary", "file"))
