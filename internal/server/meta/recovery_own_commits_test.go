@@ -133,22 +133,22 @@ func TestDirectoryRenamePublishesNoOlderStateOfOwnFile(t *testing.T) {
 func TestDirectoryRenameIsRefusedAfterLossOfOwnNewFile(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	runWithLaggingShard(t, func(s *laggingShardScenario) {
-		ctx := s.Context()
+		ctx, writer := s.Context(), s.volume // The recovery replaces s.volume by a new client.
 		stored, err := s.admin.FetchVolume(ctx, simcluster.VolumeName)
 		require.NoError(s, err)
-		directory, err := s.volume.Create(ctx, format.RootID, "temporary", namespace.NewInode{Mode: fs.ModeDir | 0o755})
+		directory, err := writer.Create(ctx, format.RootID, "temporary", namespace.NewInode{Mode: fs.ModeDir | 0o755})
 		require.NoError(s, err)
 		s.isShardPinned.Store(true)
 		s.contentShard.Store(getNameShard(stored.Id))
 		s.isolateReplica()
-		_, err = s.volume.Create(ctx, directory.ID, "file", namespace.NewInode{Data: []byte("lost")})
+		_, err = writer.Create(ctx, directory.ID, "file", namespace.NewInode{Data: []byte("lost")})
 		require.NoError(s, err)
 		s.loseMajority()
 		time.Sleep(time.Minute)
 
 		_, err = s.volume.Lookup(ctx, directory.ID, "file")
 		require.ErrorIs(s, err, errcode.NotFound)
-		err = s.renameInRoot(s.volume, "temporary", "published")
+		err = s.renameInRoot(writer, "temporary", "published")
 		require.ErrorIs(s, err, errcode.DataMissing)
 	})
 }
