@@ -30,4 +30,4 @@ the pending uploads of `rclone mount`, like the [guards that were removed](guard
 
 **Cost.** Without a vendor, `rclone rcat` replaces no file. Its verification already failed.
 
-**Test.** `TestRcloneOverwritesNoFileAfterFailedListing` and `TestDamagedFileFailsOnlyItsChecksumProperty` failed before.
+**Tests.** `TestDamagedFileFailsOnlyItsChecksumProperty` fails without the fix.
