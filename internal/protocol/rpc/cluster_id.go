@@ -67,13 +67,18 @@ func (c *clientConn) announceClusterID() {
 	}
 }
 
-// classifyRemoteError returns the error of a call that the server answered with remote.
-func (c *clientConn) classifyRemoteError(method *descriptor, remote *errcode.Error) error {
-	if method.requiresClusterID && remote.Code == errcode.UnsupportedVersion && c.pool.hasClusterID() {
+// classifyMissingAnnouncement turns the refusal of a caller without a cluster ID into Unavailable, if p has one.
+func (p *Pool) classifyMissingAnnouncement(method *descriptor, err error) error {
+	if method.requiresClusterID && errors.Is(err, errcode.UnsupportedVersion) && p.hasClusterID() {
 		return errcode.New(errcode.Unavailable, "%s arrived before the announcement of the cluster ID", method.name)
 	}
+	return err
+}
+
+// classifyRemoteError returns the error of a call that the server answered with remote.
+func (c *clientConn) classifyRemoteError(method *descriptor, remote *errcode.Error) error {
 	if remote.Code != otherClusterCode {
-		return remote
+		return c.pool.classifyMissingAnnouncement(method, remote)
 	}
 	return fmt.Errorf("%w: %w: %w", ErrRefused, ErrOtherCluster, errcode.New(errcode.Unavailable, "%s", remote.Message))
 }

@@ -43,12 +43,19 @@ func (m *Method[Request, Response]) StartForwardedObserved(pool *Pool, proxyAddr
 		return
 	}
 	typed := Method[envelope, Response]{forwardMethod.descriptor}
-	typed.StartObserved(pool, proxyAddress, outer, response, timeout, hopObserver{observer})
+	typed.StartObserved(pool, proxyAddress, outer, response, timeout, hopObserver{observer, pool, &m.descriptor})
 }
 
-type hopObserver struct{ CallObserver }
+type hopObserver struct {
+	CallObserver
+	pool   *Pool
+	method *descriptor
+}
 
-func (o hopObserver) HandleResult(err error) { o.CallObserver.HandleResult(classifyHopError(err)) }
+// HandleResult allows for a proxy that has no cluster ID yet, since the target sees only the proxy's announcement.
+func (o hopObserver) HandleResult(err error) {
+	o.CallObserver.HandleResult(classifyHopError(o.pool.classifyMissingAnnouncement(o.method, err)))
+}
 
 // classifyHopError turns the errors that concern one hop, and not the request, into Unavailable.
 func classifyHopError(err error) error {

@@ -70,6 +70,19 @@ func TestFailureToForwardIsTransient(t *testing.T) {
 	})
 }
 
+func TestProxyWithoutClusterIDDoesNotMakeCallerUnsupported(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.startProxy(t)
+		f.acceptForwardedCalls(t)
+		f.server.SetClusterID(1)
+		method := rpc.NewMethod[message, message](1004, "NeedsClusterID", rpc.RoleMeta, rpc.RoleClient).RequireClusterID()
+		method.Handle(f.server, func(_ context.Context, _ rpc.Peer, request *message) (*message, error) { return request, nil })
+		require.ErrorIs(t, callForwarded(f.pool, method, proxyAddress, f.address, newMessage(1)), errcode.UnsupportedVersion)
+		f.pool.SetClusterID(1)
+		require.ErrorIs(t, callForwarded(f.pool, method, proxyAddress, f.address, newMessage(1)), errcode.Unavailable)
+	})
+}
+
 // The proxy's envelope names a caller that has sent nothing.
 func TestProxyCannotCallAsAnotherMetadataServer(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
