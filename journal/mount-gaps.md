@@ -23,7 +23,7 @@ Three alternating runs on 12 CPUs of a busy machine, whose disk was shared.
 | `/proc` is read without Go's poller, in 3 system calls | CPU µs per buffered write of 100 bytes | 72, 77, 78 | 63, 67, 71 |
 | A write starts another reader only once it blocks | The same | 63, 67, 71 | 28, 29, 31 |
 | A removal's recall releases the leases of the directory's other files | `rm -r` of 102 files, ms | 302, 326, 365 | 208, 210, 215 |
-| The revocation of a suspended lease is no contention | Requests for attributes in `git clone`, just after an idle mount had leased an ancestor | 344, which took 166 ms | 4 |
+| The revocation of a suspended lease is no contention | Requests for attributes in `git clone`, just after an idle mount had leased an ancestor | 344, which took 166 ms | Not counted again. In `TestRevocationOfSuspendedLeaseIsNoContention`, the lease returns at once instead of after 3 s. |
 | A new file's first write takes the mode from its creation | Create, write, close without leases at 30 ms and depth 5, ms, one run | 389 | 359 |
 
 ## Built and removed
@@ -38,14 +38,47 @@ Three alternating runs on 12 CPUs of a busy machine, whose disk was shared.
 My first traces showed a request for one ancestor in every path. I took that for a fault of the policy for writers, and built the third row for it. The cause was my script, which
 changed the root while earlier mounts still had leases on it.
 
+## Result
+
+Three alternating runs on an idle VM with 32 vCPUs, with leases. The third release ran alone. This one ran beside an idle CephFS, and the host delayed its runs' CPUs for 14 to 59 s instead of 1 to 4 s.
+That may explain the factors below 1, but it was not examined.
+
+| Work | CephFS | Third release | Now | Factor over that release |
+| --- | --- | --- | --- | --- |
+| Mailbox operations/s, 16 jobs | 1,585; 1,720; 1,620 | 2,587; 3,203; 2,969 | 3,287; 3,314; 3,252 | 1.11 |
+| Database transactions/s, 16 jobs | 1,973; 2,148; 1,952 | 997; 1,391; 1,211 | 1,376; 1,273; 1,272 | 1.05 |
+| Document saves/s, 32 jobs | 321; 337; 323 | 592; 660; 602 | 599; 627; 545 | 1.00 |
+| Synced 1,000-byte writes/s, 1 job | 332; 436; 320 | 387; 368; 335 | 377; 305; 352 | 0.96 |
+| The same, 64 jobs | 5,078; 7,438; 6,534 | 10,750; 10,360; 9,407 | 10,670; 9,552; 11,060 | 1.03 |
+| Uncached 4 KiB reads/s, 64 jobs | 21,480; 28,370; 25,190 | 32,580; 34,870; 33,950 | 32,460; 31,320; 31,410 | 0.93 |
+| Sequential write, MiB/s | 250; 290; 295 | 64; 105; 97 | 126; 111; 110 | 1.14 |
+| Sequential read, MiB/s | 393; 450; 344 | 661; 690; 640 | 632; 590; 566 | 0.89 |
+| Synced appends/s to one log, 32 jobs | 1,008; 1,126; 934 | 709; 836; 752 | 1,073; 983; 915 | 1.31 |
+| Truncates and extensions/s | 102; 111; 89 | 216; 210; 239 | 208; 186; 195 | 0.90 |
+| Synced files/s, 16 jobs | 1,349; 1,375; 1,450 | 1,248; 1,257; 1,265 | 1,507; 1,439; 1,506 | 1.20 |
+| `stat`, ms | 0.71; 0.67; 0.83 | 1.1; 1.2; 1.8 | 1.7; 1.6; 1.5 | 0.75 |
+| `cp -r` in, ms | 290; 337; 306 | 739; 692; 814 | 648; 747; 720 | 1.03 |
+| `cp -r` out, ms | 223; 279; 252 | 445; 583; 696 | 402; 362; 388 | 1.50 |
+| `ls -lR`, first, ms | 625; 925; 875 | 167; 157; 162 | 173; 168; 159 | 0.97 |
+| `grep -r`, ms | 745; 865; 844 | 199; 210; 231 | 141; 130; 132 | 1.59 |
+| `git clone`, ms | 585; 660; 668 | 1,319; 1,554; 1,645 | 1,490; 1,441; 1,375 | 1.08 |
+| `git status`, first, ms | 237; 284; 248 | 254; 320; 253 | 97; 254; 208 | 1.22 |
+| `go build`, ms | 294; 286; 303 | 377; 347; 415 | 446; 379; 382 | 0.99 |
+| `rm -r`, ms | 290; 303; 355 | 409; 395; 440 | 360; 314; 345 | 1.19 |
+| SQLite commits, ms | 567; 592; 600 | 947; 811; 1,034 | 1,094; 1,040; 1,047 | 0.90 |
+
+Of the targets, `grep -r` (2 times CephFS) is met. Documents (1.9 of 2), mailboxes (2.0 of 3), databases (0.65 of 3), `git status` (1.2 of 2), `rm -r` (0.88 of 2), shared appends (0.98 of 2),
+`git clone` (0.46 of 1; 0.49 of 2 with `--write-back`) and sequential writes (0.38 of 1; 1.2 of 2) are missed. At 30 ms, small overwrites ran at 15.6 per second against 16.2 before these changes, in one run each.
+
 ## What limits the rest
 
 | Target | Limit |
 | --- | --- |
-| Sequential writes | A call must be durable when it returns, and the next one starts after that. So each MiB waits for a sync of three copies and then for one of the Raft log, while CephFS returns at once. With `--write-back`, eight puts in flight reached 220 MiB/s: three copies in growing files on one disk. [Four puts per MiB](mount-requests.md#not-kept) gained under 10%. |
-| `git clone`, databases, mailboxes, documents | A program waits for each of its changes, at 1 ms for one of names and 2 ms for a write. CephFS buffers both. |
+| Sequential writes | A call must be durable when it returns, and the next one starts after that. So each MiB waits for a sync of three copies and then for one of the Raft log, while CephFS returns at once. With `--write-back`, eight puts in flight reached 220 MiB/s on the busy machine: three copies in growing files on one disk. [Four puts per MiB](mount-requests.md#not-kept) gained under 10%. |
+| `git clone`, databases, mailboxes, documents | A program waits for each of its changes, at 1 ms for one of names and 2 ms for a write. CephFS buffers both. [Chained commits](chained-commits.md) would save a hop, and were not kept. |
 | One round trip for create, write and close with `--write-back` | It takes two. Without the first, `O_EXCL` is not atomic across mounts; without the second, `close` neither commits nor reports an error. |
 | Appends to one log | The kernel sends one append per mount and file at a time, so four mounts give batches of at most four. The leader [waits](log-speed.md) for the clients of the last batch, but one late wakeup splits them again: on the busy machine a batch had 1.6 to 2.3 appends. |
+| `rm -r` | One Raft round per file, in sequence |
 | `git status` | Each `open` commits a hold, and each path component takes two FUSE requests. |
 | Half the round trips without leases | Each component takes one. A request does not say whether it belongs to the same system call as the previous one, so [no earlier reply can answer it](path-lookups.md). |
 
