@@ -100,7 +100,7 @@ first. PATH selects a file or a tree, even a removed one. It needs an administra
 		return table.Flush()
 	})
 	command.Flags().StringVar(&filter.Member, "member", "", "print only the accesses of the person or member with this `name`")
-	command.Flags().TextVar(&filter.Since, "since", time.Time{}, "print only the records from the hour of this RFC 3339 `time` on")
+	command.Flags().TimeVar(&filter.Since, "since", time.Time{}, []string{time.RFC3339}, "print only the records from the hour of this RFC 3339 `time` on")
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object per line")
 	return command
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -61,7 +60,7 @@ func openExtractionTarget(command *cobra.Command, c *connection, argument string
 	}
 	target, err := backup.ResolveTarget(command.Context(), volume, parsed.path)
 	if err = cmp.Or(err, volume.CheckWritable(command.Context())); err == nil && target.Exists {
-		err = confirmDestruction(command, fmt.Sprintf("replacing the files that differ at %q", parsed.path), "yes")
+		err = confirmReplacement(command, parsed.path, "yes")
 	}
 	return volume, parsed.path, target.Exists, err
 }

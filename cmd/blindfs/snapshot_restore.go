@@ -56,7 +56,7 @@ interrupted, run it again.`,
 func restoreAfterConfirmation(command *cobra.Command, source, target location) error {
 	info, err := target.volume.Lstat(command.Context(), target.path)
 	if info != nil { // A file whose contents are lost has both an info and an error.
-		err = confirmDestruction(command, fmt.Sprintf("replacing the files that have changed at %q", target.path), source.snapshotName)
+		err = confirmReplacement(command, target.path, source.snapshotName)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -144,7 +144,7 @@ It undoes 'rm -r dir/*', and completes a restore that was interrupted.`,
 	})
 	command.Flags().StringVar(&destination, "to", "", "restore the entry as this unused `path`")
 	command.Flags().StringVar(&directory, "below", "", "restore what was removed below the directory at this `path`")
-	command.Flags().TextVar(&since, "since", time.Time{}, "with --below, skip what was removed before this RFC 3339 `time`")
+	command.Flags().TimeVar(&since, "since", time.Time{}, []string{time.RFC3339}, "with --below, skip what was removed before this RFC 3339 `time`")
 	return command
 }
 
