@@ -40,6 +40,8 @@ type spareFiles struct {
 	isEnabled    bool
 	ready        []spareFile
 	pendingCount int
+	// delayCount is the number of creations that still start no commit of a spare file.
+	delayCount int
 }
 
 // EnableSpareFiles makes each creation of an empty file commit the contents of a later one in the
@@ -49,6 +51,14 @@ func (t *Tree) EnableSpareFiles() {
 	t.spares.mutex.Lock()
 	defer t.spares.mutex.Unlock()
 	t.spares.isEnabled = true
+}
+
+// DelaySpareFiles commits no spare file for the next minSpareFiles creations. It is for a client of many volumes,
+// because an unused spare file costs a commit and a deletion, and keeps t in memory for spareFileLifetime.
+func (t *Tree) DelaySpareFiles() {
+	t.spares.mutex.Lock()
+	defer t.spares.mutex.Unlock()
+	t.spares.delayCount = minSpareFiles
 }
 
 // GetMaxSpareFiles returns how many spare files the client may hold. Each uses one block of the quota.
@@ -67,6 +77,10 @@ func (t *Tree) takeSpareFile(sessionID uint64, keyEpoch uint32) (spare spareFile
 	s := &t.spares
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.delayCount > 0 {
+		s.delayCount--
+		return spare, false
+	}
 	for !ok && len(s.ready) > 0 {
 		spare, s.ready = s.ready[0], s.ready[1:]
 		if ok = spare.sessionID == sessionID && spare.keyEpoch >= keyEpoch; !ok && spare.sessionID == sessionID {

@@ -166,6 +166,7 @@ func (s *VolumeSet) referenceOrAdd(name string, tree *client.Volume) *setEntry {
 	defer s.mutex.Unlock()
 	entry := s.byID[tree.GetID()]
 	if entry == nil {
+		tree.DelaySpareFiles()
 		entry = &setEntry{name: name, volume: &Volume{tree: tree}}
 		if s.byID[tree.GetID()] = entry; s.prepare != nil {
 			s.prepare(entry.volume)

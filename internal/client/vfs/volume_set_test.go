@@ -3,6 +3,8 @@ package vfs_test
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,8 +12,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/member"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -117,5 +121,30 @@ func TestVolumeSetClosesOnlyUnusedVolumes(t *testing.T) {
 		require.Equal(t, 41, openCount)
 		useVolume("0")
 		require.Equal(t, 42, openCount)
+	})
+}
+
+// Each spare file keeps its volume in memory, even after the set has closed that.
+func TestVolumeSetCommitsSpareFilesOnlyAfterSeveralCreations(t *testing.T) {
+	var createdFiles sync.Map
+	var createdCount atomic.Int32
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if commit, ok := request.(*wire.CommitRequest); ok && commit.Create {
+			if _, isRepeated := createdFiles.LoadOrStore(string(commit.File), true); !isRepeated {
+				createdCount.Add(1)
+			}
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		set := vfs.NewClient(cluster.Dial("administrator", nil), "").NewVolumeSet(func(volume *vfs.Volume) { volume.Inodes().EnableSpareFiles() })
+		reference, err := set.Open(t.Context(), simcluster.VolumeName)
+		require.NoError(t, err)
+		defer reference.Release()
+		for index, expectedCount := range []int{1, 2, 3, 4, 9} {
+			_, err := reference.Volume.Inodes().Create(t.Context(), reference.Root, fmt.Sprint(index), namespace.NewInode{Mode: 0o644})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			require.EqualValues(t, expectedCount, createdCount.Load())
+		}
 	})
 }
