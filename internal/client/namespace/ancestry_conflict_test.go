@@ -56,7 +56,7 @@ func TestDistantClientChangesBusyInodeWithinDeepAncestry(t *testing.T) {
 
 func TestDistantClientChangesBusyInodeBeyondEntryConditions(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	knownbug.ExpectIntermittentFailure(t, "ending1", func(check require.TestingT) { checkChangeOfBusyInode(t, check, 150*time.Millisecond, 140) })
+	knownbug.ExpectFailure(t, "ending1", func(check require.TestingT) { checkChangeOfBusyInode(t, check, 150*time.Millisecond, 140) })
 }
 
 // checkChangeOfBusyInode reports a failure of the change to check, and any other to t.
