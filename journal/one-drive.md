@@ -33,6 +33,23 @@ Idle, both mounts had one session and sent 10 `RenewSession` in 30 s, and nothin
 I guessed that the last rows were caches. The live heap is 13 MiB, and the rest is spans that the peak has left partly used. The peak is 1,000 lease holders that renew for 5 s. One holder per session would remove it, and is not built.
 Before FUSE 7.45 the mount cannot prune inodes, so volumes stay open until the kernel needs the memory.
 
+### Idle memory, second attempt
+
+The target is 100 MiB. A heap profile at 40 s of idle time showed all 1,000 volumes, although the set had closed all but 32. The first creation in a volume committed four spare files, and the timer of each
+refers to its volume for 90 s. The lease holders were thus not the main cause. Each run is `ls -l`, a new file and a read in each volume, and then 40 s without a call, with 6 storage servers and a load of 45 to 195.
+The binary's pages are 52 to 56 MiB of each figure.
+
+| Option | RSS when idle, MiB | Verdict |
+| --- | --- | --- |
+| Before | 115, 136, 114, 113 | |
+| Before, at 140 s, when the spare files have expired | 124, in the run with 136 | Deleting them when the volume closes would gain little, so that was not built. |
+| No spare files | 94, with a profiler | Rejected: they [speed up](mount-speed.md) a sequence of creations. |
+| No spare files for a volume's first four creations | 89, 88, 87 | Built. Those four cost as many round trips as the unused spare files cost commits. |
+| The same, with five new files in each volume | 150 | The target is missed. |
+
+The limiting resource is partly used heap spans, because Go's collector moves no object. At 140 s, 20 MiB of live objects occupied 57 MiB of spans; without spare files, 13 occupied 30.
+The survivors include 1,024 cached blocks and the record of each file's own commits, which detects lost writes and so cannot be dropped. The speed of creations in a drive was not measured again.
+
 ## Deletion and moves
 
 `--delete` runs after the whole copy, and not after any failure. Each directory of the source is compared with its state before the listing. Each removal in a volume freezes the file, so it cannot take a write with it.

@@ -37,3 +37,13 @@ Kind 1 is fixed or refused, and 3 is beyond a fix.
 - Storage servers delete a superseded block within seconds, so whether a rewrite after a recovery succeeded was a race. `TestFileFromSpareWithLostWritesReplacesNoOtherFile` now forces each order.
 - With tunnels no leader moves, so the last assertion of the two `TestShardsWorkIfClusterGroupLeader` tests had become trivial. They now require one term throughout, and direct links after the repair.
 - A first version of `TestAbortedTransferForBrokenLinksIsRepeated` wrote at a fifth of the rate, and looked at the leader after 30 s. It found the preferred one in 5 of 6 runs; whether that had kept or regained the group was not examined.
+
+## Markers that pass when their bug does not show
+
+The marker of ending1 now requires its bug, which showed in 30 of 30 runs. The simulated clock forces it: the distant client reserves after three conflicts, and the checks after two exceed its timeout. These stay intermittent:
+
+- net3: the scheduler decides which of 80 uploads loses the link. It showed in 6 of 6 runs, with another upload each time, and no hook makes one lose.
+- known37: writers must keep dividing the free space for 30 s, so the order of every put on three servers would have to be fixed. It [showed](bugs/known37-retries-keep-cluster-full.md) in 3 of 6 runs.
+- pass1: it showed in 0 of 10 runs on Linux 7.3. The kernel's `GETATTR` of the parent falls between the two lookups and clears the thread's record, so the test no longer reaches the bug; whether another sequence does is open.
+- fuse4-stall: a store must dirty a page inside the kernel's own truncate, where the test has no hook.
+- known38: the test already forces the order with paused servers, but the kernel decides: it shows on Linux 6.12, and not on 7.3.
