@@ -76,4 +76,4 @@ After `force-rejoin` in the primary the mirror stops, because the standby may ha
 A failback skipped the backup of a deleted volume whose key was lost. The fenced cluster now undeletes it first (`TestFailbackBacksUpDeletedVolume`).
 
 An independent run of 14 promotions and 8 switches found every volume at an allowed instant. It also found [mirror1](bugs/mirror1-lost-revocation.md) and [mirror2](bugs/mirror2-held-snapshot-after-fork.md),
-both after an unmirrored change of keys.
+both after an unmirrored change of keys. A later run found [mirror3](bugs/mirror3-unlinked-inodes-after-fork.md), and a review [mirror4](bugs/mirror4-purge-ends-unmirrored-hold.md).

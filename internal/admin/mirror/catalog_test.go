@@ -27,8 +27,8 @@ func (p *pair) openAs(c *simcluster.Cluster, device client.Config) error {
 	return err
 }
 
-func (p *pair) placeHold(c *client.Client, volumeName, name string) {
-	volume, err := c.FetchVolume(p.t.Context(), volumeName)
+func (p *pair) placeHold(c *client.Client, name string) {
+	volume, err := c.FetchVolume(p.t.Context(), simcluster.VolumeName)
 	require.NoError(p.t, err)
 	info, err := c.GetSnapshot(p.t.Context(), volume.Id, name)
 	require.NoError(p.t, err)
@@ -57,7 +57,7 @@ func TestPromotionKeepsPeopleWallsAndHolds(t *testing.T) {
 		_, err = session.CallCluster(ctx, administrator.Client, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "leaver"})
 		require.NoError(t, err)
 		require.NoError(t, p.openDefault(p.east).CreateSnapshot(ctx, "held"))
-		p.placeHold(administrator, name, "held")
+		p.placeHold(administrator, "held")
 		p.waitUntilMirrored(p.west)
 		p.east.CrashAll()
 		p.promote(p.west)
@@ -130,7 +130,7 @@ func TestUnmirroredRevocation(t *testing.T) {
 			require.NoError(t, volume.WriteFile(ctx, path, []byte("under the lost key"), 0o644))
 		}
 		require.NoError(t, volume.Remove(ctx, "/trashed"))
-		p.placeHold(administrator, name, "monday")
+		p.placeHold(administrator, "monday")
 		p.east.CrashAll()
 		_, err := mirror.Promote(ctx, p.dialOperator(p.west))
 		require.NoError(t, err)

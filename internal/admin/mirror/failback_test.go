@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func TestFailbackWithForkedKeyringKeepsHeldSnapshotReadable(t *testing.T) {
 		}
 		require.NoError(t, volume.CreateSnapshot(ctx, "late"))
 		expected := readTree(t, volume)
-		p.placeHold(administrator, name, "late")
+		p.placeHold(administrator, "late")
 		p.east.CrashAll()
 		p.promote(p.west)
 		startAll(p.east)
@@ -98,5 +99,77 @@ func TestFailbackWithForkedKeyringKeepsHeldSnapshotReadable(t *testing.T) {
 		require.NoError(t, p.openDefault(p.east).CreateSnapshot(ctx, "next"))
 		_, err = backup.Write(ctx, administrator, backup.Source{VolumeName: name, SnapshotName: "next", BaseName: held}, io.Discard)
 		require.ErrorContains(t, err, "only be in a full backup")
+	})
+}
+
+func TestFailbackWithForkedKeyringDeletesUnlinkedInodesAtOnce(t *testing.T) {
+	runPair(t, 5, func(t *testing.T, p *pair) {
+		ctx, administrator, volume := t.Context(), p.dial(p.east), p.openDefault(p.east)
+		for _, path := range []string{"/kept", "/overwritten", "/removed"} {
+			require.NoError(t, volume.WriteFile(ctx, path, []byte("mirrored"), 0o644))
+		}
+		require.NoError(t, volume.CreateSnapshot(ctx, "before"))
+		expected := readTree(t, volume)
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.killMirror(m)
+		require.NoError(t, administrator.RotateKey(ctx, simcluster.VolumeName))
+		require.NoError(t, volume.Mkdir(ctx, "/directory", 0o755))
+		for _, path := range []string{"/overwritten", "/directory/linked", "/trashed", "/open"} {
+			require.NoError(t, volume.WriteFile(ctx, path, []byte("unmirrored"), 0o644))
+		}
+		_, err := volume.OpenFile(ctx, "/open", os.O_RDONLY, 0)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second) // The open file gets its hold.
+		for _, path := range []string{"/removed", "/trashed", "/open"} {
+			require.NoError(t, volume.Remove(ctx, path))
+		}
+		p.promote(p.west)
+		_, err = mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()})
+		require.NoError(t, err)
+
+		administrator, volume = p.dial(p.east), p.openDefault(p.east)
+		require.NoError(t, volume.CreateSnapshot(ctx, "after"))
+		before, err := volume.OpenSnapshot(ctx, "before")
+		require.NoError(t, err)
+		after, err := volume.OpenSnapshot(ctx, "after")
+		require.NoError(t, err)
+		require.NoError(t, before.Diff(ctx, after, "/", func(vfs.Difference) error { return nil }))
+		require.Equal(t, expected, readTree(t, after))
+		for range 2 { // The second check follows the grace period.
+			_, err = keyed.Run(ctx, &keyed.Cluster{Client: administrator, Network: administrator.Config().Network}, "")
+			require.NoError(t, err)
+			time.Sleep(30 * time.Second)
+		}
+		require.Equal(t, expected, readTree(t, volume))
+	})
+}
+
+func TestHoldOfUnmirroredSnapshotPreventsPurgeInBothSites(t *testing.T) {
+	runPair(t, 5, func(t *testing.T, p *pair) {
+		const name = simcluster.VolumeName
+		ctx, east := t.Context(), p.dial(p.east)
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.killMirror(m)
+		require.NoError(t, p.openDefault(p.east).CreateSnapshot(ctx, "late"))
+		p.placeHold(east, "late")
+		p.promote(p.west)
+		require.NoError(t, p.dial(p.west).DeleteVolume(ctx, name))
+
+		m = p.startMirror(p.west, p.east, mirror.Options{})
+		p.waitUntilMirrored(p.east)
+		require.ErrorContains(t, p.dial(p.west).PurgeVolume(ctx, name), "legal hold")
+		p.killMirror(m)
+		p.switchSites(p.west, p.east)
+		east = p.dial(p.east)
+		require.ErrorContains(t, east.PurgeVolume(ctx, name), "legal hold")
+		require.NoError(t, east.UndeleteVolume(ctx, name))
+		require.Contains(t, listSnapshotNames(t, p.openDefault(p.east)), "unmirrored-1-late")
+
+		p.switchSites(p.east, p.west)
+		require.ErrorContains(t, p.dial(p.west).DeleteVolume(ctx, name), "legal hold")
+		require.NoError(t, mirror.Detach(ctx, p.dialOperator(p.west)))
+		require.NoError(t, p.dial(p.west).DeleteVolume(ctx, name))
 	})
 }

@@ -76,7 +76,7 @@ func rollBackRounds(ctx context.Context, standby *client.Client, sessionID uint6
 			source: standby, standby: standby, limits: limits, base: checkpoint, snapshot: checkpoint,
 			target: &wire.ImportTarget{Volume: volume.Id, Session: sessionID}, mayRepeatWrites: true,
 		}
-		if err := r.copyKeys(ctx, standby, 0); err != nil {
+		if err := r.replaceOwnChanges(ctx, volume.IsForked); err != nil {
 			return fmt.Errorf("roll volume %q back to its checkpoint: %w", volume.Name, err)
 		}
 		return nil

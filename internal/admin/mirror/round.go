@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -16,8 +17,11 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// batchConcurrency bounds the batches of keys of one round.
-const batchConcurrency = 8
+const (
+	// batchConcurrency bounds the batches of keys of one round.
+	batchConcurrency    = 8
+	garbagePollInterval = 250 * time.Millisecond
+)
 
 var errPurged = errors.New("the primary has purged the volume")
 
@@ -82,10 +86,7 @@ func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.Snapsho
 	}
 	isDiverged := begun.Volume.GetIsDiverged() || r.base != v.checkpoint
 	if r.mayRepeatWrites = isResumed || isDiverged; isDiverged {
-		err = r.copyKeys(ctx, m.standby, 0)
-	}
-	if err == nil && begun.Volume.GetIsForked() {
-		err = r.purgeTrash(ctx)
+		err = r.replaceOwnChanges(ctx, begun.Volume.GetIsForked())
 	}
 	if err == nil {
 		err = r.copyKeys(ctx, m.primary, snapshot.Id)
@@ -123,15 +124,32 @@ type round struct {
 	target         *wire.ImportTarget
 	// mayRepeatWrites says that the standby may have stored some of the blocks before.
 	mayRepeatWrites bool
+	// deletesAtOnce is that of wire.ImportRecordsRequest.
+	deletesAtOnce bool
 }
 
-// purgeTrash erases the standby's own trash, which the primary's keys cannot decrypt.
+// replaceOwnChanges copies the keys that the standby has changed since the base. With isForked the primary's keyring cannot
+// decrypt those changes, so it also deletes every unlinked inode among them and the trash, before a snapshot can retain them.
+func (r *round) replaceOwnChanges(ctx context.Context, isForked bool) error {
+	r.deletesAtOnce = isForked
+	if err := r.copyKeys(ctx, r.standby, 0); err != nil || !isForked {
+		return err
+	}
+	return r.purgeTrash(ctx)
+}
+
+// purgeTrash erases the standby's own trash, and returns once no deleted file or snapshot of the volume references a block.
 func (r *round) purgeTrash(ctx context.Context) error {
 	shard := format.GetVolumeShard(format.VolumeID(r.target.Volume), r.standby.ShardCount())
 	for {
 		response, err := session.Call(ctx, r.standby.Client, shard, wire.ImportRecords, &wire.ImportRecordsRequest{Target: r.target, PurgesTrash: true})
-		if err != nil || !response.HasTrash {
+		if err != nil || !response.HasTrash && !response.HasGarbage {
 			return err
+		}
+		if !response.HasTrash {
+			if err := periodic.Sleep(ctx, garbagePollInterval); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -169,7 +187,7 @@ func (r *round) copyBatch(ctx context.Context, keys []*wire.ChangedKey) error {
 		if count := len(exported.Records); count == 0 || count > len(keys) {
 			return errcode.New(errcode.Corrupt, "the response has %d records for %d keys", count, len(keys))
 		}
-		imported := &wire.ImportRecordsRequest{Target: r.target, Records: exported.Records}
+		imported := &wire.ImportRecordsRequest{Target: r.target, Records: exported.Records, DeletesAtOnce: r.deletesAtOnce}
 		if _, err := session.Call(ctx, r.standby.Client, format.GetVolumeShard(volume, r.standby.ShardCount()), wire.ImportRecords, imported); err != nil {
 			return err
 		}

@@ -92,8 +92,15 @@ func listChangedVolumes(ctx context.Context, c *client.Client) (map[uint64]uint6
 }
 
 // describePeer returns what the other cluster of a pair records of site.
-func describePeer(c *client.Client, site *wire.Site) *wire.SiteCommand_Peer {
-	return &wire.SiteCommand_Peer{Id: site.ClusterId, Addresses: c.Meta().GetCachedCluster().MetaAddresses, Epoch: site.Epoch, RecoveryNumber: site.RecoveryNumber}
+func describePeer(ctx context.Context, c *client.Client, site *wire.Site) (*wire.SiteCommand_Peer, error) {
+	peer := &wire.SiteCommand_Peer{Id: site.ClusterId, Addresses: c.Meta().GetCachedCluster().MetaAddresses, Epoch: site.Epoch, RecoveryNumber: site.RecoveryNumber}
+	volumes, err := ListVolumes(ctx, c)
+	for _, volume := range volumes {
+		if volume.HasLocalHold {
+			peer.HeldVolumes = append(peer.HeldVolumes, volume.Id)
+		}
+	}
+	return peer, err
 }
 
 // checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
@@ -136,13 +143,19 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
 		return err
 	}
-	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: describePeer(m.standby, standby)}}); err != nil {
+	peer, err := describePeer(ctx, m.standby, standby)
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: peer}}); err != nil {
 		return fmt.Errorf("primary: %w", err)
 	}
 	if m.session, err = m.standby.GetSessionID(ctx); err != nil {
 		return fmt.Errorf("standby: %w", err)
 	}
-	peer := describePeer(m.primary, primary)
+	if peer, err = describePeer(ctx, m.primary, primary); err != nil {
+		return fmt.Errorf("primary: %w", err)
+	}
 	peer.TakesOver = takesOver
 	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_Follow{Follow: peer}})
 	if err != nil {

@@ -39,6 +39,8 @@ type ShardQuery struct {
 	// From feature level 2 on: the leader first commits a command without effect. Each command that was proposed
 	// earlier has then applied, or never will.
 	CommitBarrier bool `protobuf:"varint,71,opt,name=commit_barrier,json=commitBarrier,proto3" json:"commit_barrier,omitempty"`
+	// It needs feature level 3.
+	SweepVolume   uint64 `protobuf:"fixed64,80,opt,name=sweep_volume,json=sweepVolume,proto3" json:"sweep_volume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *ShardQuery) GetCommitBarrier() bool {
 	return false
 }
 
+func (x *ShardQuery) GetSweepVolume() uint64 {
+	if x != nil {
+		return x.SweepVolume
+	}
+	return 0
+}
+
 // ShardQueryResponse is read from one state of a shard.
 type ShardQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +166,9 @@ type ShardQueryResponse struct {
 	// The mark that each of inode_keys requires of its contents, without file_key. Absent below feature level 3.
 	TrashMarks []*TrashMark `protobuf:"bytes,80,rep,name=trash_marks,json=trashMarks,proto3" json:"trash_marks,omitempty"`
 	// The sum of TrashSummary.reclaimable_block_count over the volumes whose trees the shard has.
-	TrashBlocks   uint64 `protobuf:"varint,81,opt,name=trash_blocks,json=trashBlocks,proto3" json:"trash_blocks,omitempty"`
+	TrashBlocks uint64 `protobuf:"varint,81,opt,name=trash_blocks,json=trashBlocks,proto3" json:"trash_blocks,omitempty"`
+	// A file of sweep_volume awaits a sweep.
+	HasSweeps     bool `protobuf:"varint,82,opt,name=has_sweeps,json=hasSweeps,proto3" json:"has_sweeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +285,13 @@ func (x *ShardQueryResponse) GetTrashBlocks() uint64 {
 		return x.TrashBlocks
 	}
 	return 0
+}
+
+func (x *ShardQueryResponse) GetHasSweeps() bool {
+	if x != nil {
+		return x.HasSweeps
+	}
+	return false
 }
 
 // TombstoneDelivery has the next items of a namespace's queue of tombstones for one shard.
@@ -504,7 +522,7 @@ var File_cross_shard_proto protoreflect.FileDescriptor
 
 const file_cross_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\xdf\x02\n" +
+	"\x11cross_shard.proto\x12\ablindfs\x1a\x0fnamespace.proto\x1a\vshard.proto\"\x82\x03\n" +
 	"\n" +
 	"ShardQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -517,8 +535,9 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\vallow_stale\x18\a \x01(\bR\n" +
 	"allowStale\x12!\n" +
 	"\fhistory_keys\x18F \x03(\fR\vhistoryKeys\x12%\n" +
-	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrierB\x12\n" +
-	"\x10_snapshot_volume\"\x95\x04\n" +
+	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrier\x12!\n" +
+	"\fsweep_volume\x18P \x01(\x06R\vsweepVolumeB\x12\n" +
+	"\x10_snapshot_volume\"\xb4\x04\n" +
 	"\x12ShardQueryResponse\x12\x1f\n" +
 	"\vused_blocks\x18\x01 \x03(\x04R\n" +
 	"usedBlocks\x12'\n" +
@@ -533,7 +552,9 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\thistories\x18G \x03(\v2\x18.blindfs.ContentsHistoryR\thistories\x123\n" +
 	"\vtrash_marks\x18P \x03(\v2\x12.blindfs.TrashMarkR\n" +
 	"trashMarks\x12!\n" +
-	"\ftrash_blocks\x18Q \x01(\x04R\vtrashBlocks\"`\n" +
+	"\ftrash_blocks\x18Q \x01(\x04R\vtrashBlocks\x12\x1d\n" +
+	"\n" +
+	"has_sweeps\x18R \x01(\bR\thasSweeps\"`\n" +
 	"\x11TombstoneDelivery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"k\n" +

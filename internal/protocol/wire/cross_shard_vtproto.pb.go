@@ -49,6 +49,14 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SweepVolume != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SweepVolume))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.CommitBarrier {
 		i--
 		if m.CommitBarrier {
@@ -158,6 +166,18 @@ func (m *ShardQueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSweeps {
+		i--
+		if m.HasSweeps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.TrashBlocks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashBlocks))
@@ -541,6 +561,9 @@ func (m *ShardQuery) SizeVT() (n int) {
 	if m.CommitBarrier {
 		n += 3
 	}
+	if m.SweepVolume != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -603,6 +626,9 @@ func (m *ShardQueryResponse) SizeVT() (n int) {
 	}
 	if m.TrashBlocks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashBlocks))
+	}
+	if m.HasSweeps {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -936,6 +962,16 @@ func (m *ShardQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CommitBarrier = bool(v != 0)
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepVolume", wireType)
+			}
+			m.SweepVolume = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SweepVolume = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1426,6 +1462,26 @@ func (m *ShardQueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSweeps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSweeps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

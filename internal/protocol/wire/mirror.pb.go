@@ -97,6 +97,8 @@ type Site struct {
 	PairedRecoveryNumber     uint32 `protobuf:"varint,10,opt,name=paired_recovery_number,json=pairedRecoveryNumber,proto3" json:"paired_recovery_number,omitempty"`
 	// The highest snapshot ID that this cluster issued before it became a standby.
 	SnapshotFloor uint64 `protobuf:"varint,11,opt,name=snapshot_floor,json=snapshotFloor,proto3" json:"snapshot_floor,omitempty"`
+	// The volumes with a held snapshot that only the other cluster has. This one neither deletes nor purges them.
+	PeerHeldVolumes []uint64 `protobuf:"fixed64,12,rep,packed,name=peer_held_volumes,json=peerHeldVolumes,proto3" json:"peer_held_volumes,omitempty"`
 	// The remaining fields are only in a response.
 	ClusterId      uint64 `protobuf:"fixed64,20,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	RecoveryNumber uint32 `protobuf:"varint,21,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
@@ -211,6 +213,13 @@ func (x *Site) GetSnapshotFloor() uint64 {
 		return x.SnapshotFloor
 	}
 	return 0
+}
+
+func (x *Site) GetPeerHeldVolumes() []uint64 {
+	if x != nil {
+		return x.PeerHeldVolumes
+	}
+	return nil
 }
 
 func (x *Site) GetClusterId() uint64 {
@@ -569,8 +578,10 @@ type MirroredVolume struct {
 	Id   uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
 	// The primary's time at which it last had the state of the checkpoint, as far as the standby knows.
-	InstantNs     int64 `protobuf:"varint,12,opt,name=instant_ns,json=instantNs,proto3" json:"instant_ns,omitempty"`
-	IsDeleted     bool  `protobuf:"varint,13,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	InstantNs int64 `protobuf:"varint,12,opt,name=instant_ns,json=instantNs,proto3" json:"instant_ns,omitempty"`
+	IsDeleted bool  `protobuf:"varint,13,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// A snapshot that only this cluster has is under a legal hold.
+	HasLocalHold  bool `protobuf:"varint,14,opt,name=has_local_hold,json=hasLocalHold,proto3" json:"has_local_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +675,13 @@ func (x *MirroredVolume) GetInstantNs() int64 {
 func (x *MirroredVolume) GetIsDeleted() bool {
 	if x != nil {
 		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *MirroredVolume) GetHasLocalHold() bool {
+	if x != nil {
+		return x.HasLocalHold
 	}
 	return false
 }
@@ -1574,7 +1592,9 @@ type ImportRecordsRequest struct {
 	// Set by the server: the number of initial shards.
 	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Also erases a batch of the trash.
-	PurgesTrash   bool `protobuf:"varint,4,opt,name=purges_trash,json=purgesTrash,proto3" json:"purges_trash,omitempty"`
+	PurgesTrash bool `protobuf:"varint,4,opt,name=purges_trash,json=purgesTrash,proto3" json:"purges_trash,omitempty"`
+	// Deletes the inodes that the records lack without a grace period, and despite holds. One in the trash goes with its last record.
+	DeletesAtOnce bool `protobuf:"varint,5,opt,name=deletes_at_once,json=deletesAtOnce,proto3" json:"deletes_at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1637,10 +1657,19 @@ func (x *ImportRecordsRequest) GetPurgesTrash() bool {
 	return false
 }
 
+func (x *ImportRecordsRequest) GetDeletesAtOnce() bool {
+	if x != nil {
+		return x.DeletesAtOnce
+	}
+	return false
+}
+
 type ImportRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For purges_trash: more remains.
-	HasTrash      bool `protobuf:"varint,1,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	HasTrash bool `protobuf:"varint,1,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	// For purges_trash: deleted files or snapshots of the volume may still reference blocks.
+	HasGarbage    bool `protobuf:"varint,2,opt,name=has_garbage,json=hasGarbage,proto3" json:"has_garbage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1707,13 @@ func (*ImportRecordsResponse) Descriptor() ([]byte, []int) {
 func (x *ImportRecordsResponse) GetHasTrash() bool {
 	if x != nil {
 		return x.HasTrash
+	}
+	return false
+}
+
+func (x *ImportRecordsResponse) GetHasGarbage() bool {
+	if x != nil {
+		return x.HasGarbage
 	}
 	return false
 }
@@ -1837,7 +1873,9 @@ type SiteCommand_Peer struct {
 	Epoch          uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RecoveryNumber uint32                 `protobuf:"varint,4,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// For follow: ends the session of another mirror.
-	TakesOver     bool `protobuf:"varint,5,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	TakesOver bool `protobuf:"varint,5,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
+	// Becomes Site.peer_held_volumes.
+	HeldVolumes   []uint64 `protobuf:"fixed64,6,rep,packed,name=held_volumes,json=heldVolumes,proto3" json:"held_volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,6 +1943,13 @@ func (x *SiteCommand_Peer) GetTakesOver() bool {
 		return x.TakesOver
 	}
 	return false
+}
+
+func (x *SiteCommand_Peer) GetHeldVolumes() []uint64 {
+	if x != nil {
+		return x.HeldVolumes
+	}
+	return nil
 }
 
 type SiteCommand_Volume struct {
@@ -2026,7 +2071,7 @@ var File_mirror_proto protoreflect.FileDescriptor
 const file_mirror_proto_rawDesc = "" +
 	"\n" +
 	"\fmirror.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\x82\x05\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xae\x05\n" +
 	"\x04Site\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.blindfs.Site.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -2040,7 +2085,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\x1bpaired_peer_recovery_number\x18\t \x01(\rR\x18pairedPeerRecoveryNumber\x124\n" +
 	"\x16paired_recovery_number\x18\n" +
 	" \x01(\rR\x14pairedRecoveryNumber\x12%\n" +
-	"\x0esnapshot_floor\x18\v \x01(\x04R\rsnapshotFloor\x12\x1d\n" +
+	"\x0esnapshot_floor\x18\v \x01(\x04R\rsnapshotFloor\x12*\n" +
+	"\x11peer_held_volumes\x18\f \x03(\x06R\x0fpeerHeldVolumes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x14 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0frecovery_number\x18\x15 \x01(\rR\x0erecoveryNumber\x12!\n" +
@@ -2072,7 +2118,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x11first_scanned_key\x18\x04 \x01(\fR\x0ffirstScannedKey\x125\n" +
 	"\x16revoked_administrators\x18\x05 \x03(\tR\x15revokedAdministrators\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x121\n" +
-	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xbb\x02\n" +
+	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xe1\x02\n" +
 	"\x0eMirroredVolume\x125\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x15.blindfs.SnapshotInfoR\n" +
@@ -2088,7 +2134,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\n" +
 	"instant_ns\x18\f \x01(\x03R\tinstantNs\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\r \x01(\bR\tisDeleted\"\xd3\x01\n" +
+	"is_deleted\x18\r \x01(\bR\tisDeleted\x12$\n" +
+	"\x0ehas_local_hold\x18\x0e \x01(\bR\fhasLocalHold\"\xd3\x01\n" +
 	"\x0eMirrorProgress\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12A\n" +
 	"\n" +
@@ -2102,7 +2149,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x1aListMirroredVolumesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xaf\v\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xd2\v\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2125,14 +2172,15 @@ const file_mirror_proto_rawDesc = "" +
 	"\asession\x18\x14 \x01(\x04R\asession\x12!\n" +
 	"\fdevice_proof\x18\x15 \x01(\fR\vdeviceProof\x12)\n" +
 	"\x10creator_approval\x18\x16 \x01(\fR\x0fcreatorApproval\x12#\n" +
-	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x1a\x92\x01\n" +
+	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x1a\xb5\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12'\n" +
 	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\x12\x1d\n" +
 	"\n" +
-	"takes_over\x18\x05 \x01(\bR\ttakesOver\x1a\xbc\x02\n" +
+	"takes_over\x18\x05 \x01(\bR\ttakesOver\x12!\n" +
+	"\fheld_volumes\x18\x06 \x03(\x06R\vheldVolumes\x1a\xbc\x02\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2172,15 +2220,18 @@ const file_mirror_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xb8\x01\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xe0\x01\n" +
 	"\x14ImportRecordsRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12!\n" +
-	"\fpurges_trash\x18\x04 \x01(\bR\vpurgesTrash\"4\n" +
+	"\fpurges_trash\x18\x04 \x01(\bR\vpurgesTrash\x12&\n" +
+	"\x0fdeletes_at_once\x18\x05 \x01(\bR\rdeletesAtOnce\"U\n" +
 	"\x15ImportRecordsResponse\x12\x1b\n" +
-	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\"\xc8\x02\n" +
+	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\x12\x1f\n" +
+	"\vhas_garbage\x18\x02 \x01(\bR\n" +
+	"hasGarbage\"\xc8\x02\n" +
 	"\x13ImportWindowRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x12\n" +

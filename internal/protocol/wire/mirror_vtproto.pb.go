@@ -79,6 +79,15 @@ func (m *Site) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa1
 	}
+	if len(m.PeerHeldVolumes) > 0 {
+		for iNdEx := len(m.PeerHeldVolumes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PeerHeldVolumes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PeerHeldVolumes)*8))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.SnapshotFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotFloor))
 		i--
@@ -478,6 +487,16 @@ func (m *MirroredVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLocalHold {
+		i--
+		if m.HasLocalHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsDeleted {
 		i--
 		if m.IsDeleted {
@@ -769,6 +788,15 @@ func (m *SiteCommand_Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldVolumes) > 0 {
+		for iNdEx := len(m.HeldVolumes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeldVolumes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldVolumes)*8))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.TakesOver {
 		i--
@@ -1699,6 +1727,16 @@ func (m *ImportRecordsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletesAtOnce {
+		i--
+		if m.DeletesAtOnce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PurgesTrash {
 		i--
 		if m.PurgesTrash {
@@ -1768,6 +1806,16 @@ func (m *ImportRecordsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasGarbage {
+		i--
+		if m.HasGarbage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.HasTrash {
 		i--
@@ -1930,6 +1978,9 @@ func (m *Site) SizeVT() (n int) {
 	}
 	if m.SnapshotFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotFloor))
+	}
+	if len(m.PeerHeldVolumes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PeerHeldVolumes)*8)) + len(m.PeerHeldVolumes)*8
 	}
 	if m.ClusterId != 0 {
 		n += 10
@@ -2096,6 +2147,9 @@ func (m *MirroredVolume) SizeVT() (n int) {
 	if m.IsDeleted {
 		n += 2
 	}
+	if m.HasLocalHold {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2191,6 +2245,9 @@ func (m *SiteCommand_Peer) SizeVT() (n int) {
 	}
 	if m.TakesOver {
 		n += 2
+	}
+	if len(m.HeldVolumes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HeldVolumes)*8)) + len(m.HeldVolumes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2605,6 +2662,9 @@ func (m *ImportRecordsRequest) SizeVT() (n int) {
 	if m.PurgesTrash {
 		n += 2
 	}
+	if m.DeletesAtOnce {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2616,6 +2676,9 @@ func (m *ImportRecordsResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.HasTrash {
+		n += 2
+	}
+	if m.HasGarbage {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2929,6 +2992,58 @@ func (m *Site) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PeerHeldVolumes = append(m.PeerHeldVolumes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PeerHeldVolumes) == 0 {
+					m.PeerHeldVolumes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PeerHeldVolumes = append(m.PeerHeldVolumes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerHeldVolumes", wireType)
 			}
 		case 20:
 			if wireType != 1 {
@@ -3951,6 +4066,26 @@ func (m *MirroredVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeleted = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLocalHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLocalHold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4481,6 +4616,58 @@ func (m *SiteCommand_Peer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakesOver = bool(v != 0)
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.HeldVolumes = append(m.HeldVolumes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.HeldVolumes) == 0 {
+					m.HeldVolumes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.HeldVolumes = append(m.HeldVolumes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldVolumes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6387,6 +6574,26 @@ func (m *ImportRecordsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PurgesTrash = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletesAtOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletesAtOnce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6458,6 +6665,26 @@ func (m *ImportRecordsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasTrash = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasGarbage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasGarbage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -45,7 +46,25 @@ func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *w
 	if err := s.admitImport(ctx, request.Target, target); err != nil {
 		return nil, err
 	}
-	return proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)
+	response, err := proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)
+	if err == nil && request.PurgesTrash && !response.HasGarbage {
+		response.HasGarbage, err = s.hasUnreleasedBlocks(ctx, request.Target.Volume)
+	}
+	return response, err
+}
+
+// hasUnreleasedBlocks reports whether a drop of a snapshot, or a sweep, is pending in volume. A drop can cause sweeps.
+func (s *Server) hasUnreleasedBlocks(ctx context.Context, volume uint64) (bool, error) {
+	var hasSnapshot bool
+	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		hasSnapshot = cluster.HasUnpublishedSnapshot(reader, volume)
+		return nil
+	})
+	if err != nil || hasSnapshot {
+		return hasSnapshot, err
+	}
+	responses, err := s.queryAllShards(ctx, &wire.ShardQuery{SweepVolume: volume}, s.queryShardLinearizably)
+	return slices.ContainsFunc(responses, (*wire.ShardQueryResponse).GetHasSweeps), err
 }
 
 func (s *Server) handleImportWindow(ctx context.Context, _ rpc.Peer, request *wire.ImportWindowRequest) (*wire.Empty, error) {

@@ -60,6 +60,10 @@ func answerQuery(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardQueryResp
 	if query.SnapshotVolume != nil {
 		response.SnapshotBlocks = content.GetSnapshotBlocks(reader, format.VolumeID(*query.SnapshotVolume))
 	}
+	if volume := format.VolumeID(query.SweepVolume); volume != 0 {
+		keys := content.ListSweeps(reader, content.FileKey{Volume: volume}, 1)
+		response.HasSweeps = len(keys) > 0 && keys[0].Volume == volume
+	}
 	if query.ListClonedSessions {
 		response.ClonedSessions = session.ListCloned(reader)
 	}

@@ -84,6 +84,9 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 		kept.Checkpoint = findSnapshot(tx, request.Id, name)
 	}
 	storeMirrored(tx, request.Id, kept)
+	if request.IsForked { // The snapshot of the finished backup would last as long as the mirror's session.
+		discardTemporarySnapshots(tx, request.Id)
+	}
 	for _, info := range published {
 		switch isLater := info.Id > request.Checkpoint; {
 		case info.IsLocal:

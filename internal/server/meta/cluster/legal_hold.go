@@ -22,6 +22,14 @@ func checkNotHeld(infos ...*wire.SnapshotInfo) error {
 	return nil
 }
 
+// checkVolumeNotHeld includes the holds that only the other site has, because the mirror would purge the volume there too.
+func checkVolumeNotHeld(reader kv.Reader, volume uint64) error {
+	if slices.Contains(GetSite(reader).PeerHeldVolumes, volume) {
+		return errcode.New(errcode.PermissionDenied, "the standby has an unmirrored snapshot of volume %q under a legal hold; release it there after 'blindfs mirror switch'", findVolume(reader, volume).GetName())
+	}
+	return checkNotHeld(listSnapshots(reader, volume)...)
+}
+
 func encodeHoldApproverKey(holdID uint64, deviceKey []byte) []byte {
 	return slices.Concat(encodeIDKey(prefixHoldApprover, holdID), deviceKey)
 }

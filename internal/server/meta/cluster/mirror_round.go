@@ -249,6 +249,9 @@ func (s *service) handleListMirroredVolumes(ctx context.Context, _ rpc.Peer, req
 	response := &wire.ListMirroredVolumesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		response.Volumes = ListMirroredVolumes(reader, request.After)
+		for _, volume := range response.Volumes {
+			volume.HasLocalHold = slices.ContainsFunc(listSnapshots(reader, volume.Id), func(info *wire.SnapshotInfo) bool { return info.IsLocal && info.Hold != nil })
+		}
 		return nil
 	})
 }

@@ -147,7 +147,7 @@ func changeStandby(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) 
 }
 
 func validatePeer(peer *wire.SiteCommand_Peer) error {
-	if peer.GetId() == 0 || peer.Epoch >= format.MaxSiteEpoch || peer.SizeVT() > 1<<16 {
+	if peer.GetId() == 0 || peer.Epoch >= format.MaxSiteEpoch || peer.SizeVT() > 1<<20 {
 		return errcode.New(errcode.InvalidArgument, "peer has ID %d, epoch %d and %d bytes", peer.GetId(), peer.GetEpoch(), peer.SizeVT())
 	}
 	return nil
@@ -163,7 +163,7 @@ func attachStandby(site *wire.Site, standby *wire.SiteCommand_Peer) error {
 	if site.PeerId != 0 && site.PeerId != standby.Id {
 		return errcode.New(errcode.Exists, "the primary has another standby, at %v; if that is gone for good, run 'blindfs mirror detach'", site.PeerAddresses)
 	}
-	site.PeerId, site.PeerAddresses = standby.Id, standby.Addresses
+	site.PeerId, site.PeerAddresses, site.PeerHeldVolumes = standby.Id, standby.Addresses, standby.HeldVolumes
 	return nil
 }
 
@@ -176,7 +176,7 @@ func detachStandby(tx kv.Writer, site *wire.Site) error {
 	}
 	// The position is skipped, so that the standby would scan again.
 	trimCatalogLog(tx, site, catalogPosition.add(tx, 1), catalogPosition.get(tx))
-	site.PeerId, site.PeerAddresses = 0, nil
+	site.PeerId, site.PeerAddresses, site.PeerHeldVolumes = 0, nil, nil
 	return nil
 }
 
@@ -204,6 +204,7 @@ func followPrimary(tx kv.Writer, site *wire.Site, primary *wire.SiteCommand_Peer
 		return err
 	}
 	site.Role, site.Epoch, site.PeerId, site.PeerAddresses = wire.Site_STANDBY, primary.Epoch, primary.Id, primary.Addresses
+	site.PeerHeldVolumes = primary.HeldVolumes
 	auditSequence.raise(tx, format.GetSiteBase(site.Epoch+1)) // The primary's entries keep their numbers.
 	return nil
 }

@@ -76,8 +76,25 @@ func listTemporarySnapshots(reader kv.Reader) (temporary []*wire.PendingSnapshot
 	return temporary
 }
 
+// HasUnpublishedSnapshot reports whether shards may have a snapshot of volume that is temporary, unfinished or discarded.
+func HasUnpublishedSnapshot(reader kv.Reader, volume uint64) (isFound bool) {
+	scanPrefix(reader, []byte{prefixPendingSnapshot}, nil, func(_, value []byte) bool {
+		isFound = wire.DecodeStored[wire.PendingSnapshot](value).Volume == volume
+		return !isFound
+	})
+	return isFound
+}
+
 func discardSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
 	tx.Set(encodeIDKey(prefixPendingSnapshot, info.Id), wire.MustMarshal(&wire.PendingSnapshot{Volume: volume, Info: info, Discarded: true}))
+}
+
+func discardTemporarySnapshots(tx kv.Writer, volume uint64) {
+	for _, pending := range listTemporarySnapshots(tx) {
+		if pending.Volume == volume {
+			discardSnapshot(tx, volume, pending.Info)
+		}
+	}
 }
 
 func unpublishSnapshot(tx kv.Writer, volume uint64, info *wire.SnapshotInfo) {
@@ -220,11 +237,7 @@ func deleteAllSnapshots(tx kv.Writer, volume uint64) {
 	for _, info := range listSnapshots(tx, volume) {
 		unpublishSnapshot(tx, volume, info)
 	}
-	for _, pending := range listTemporarySnapshots(tx) {
-		if pending.Volume == volume {
-			discardSnapshot(tx, volume, pending.Info)
-		}
-	}
+	discardTemporarySnapshots(tx, volume)
 	for _, schedule := range listSchedules(tx, volume) {
 		deleteSchedule(tx, schedule)
 	}

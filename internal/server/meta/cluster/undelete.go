@@ -44,7 +44,7 @@ func checkNotDeleted(reader kv.Reader, volumeName string, code errcode.Code) err
 // applyDeleteVolume purges a volume without snapshots at once, unless alwaysDefersPurge is set.
 func applyDeleteVolume(tx *auditWriter, id uint64, alwaysDefersPurge bool) error {
 	volume, snapshots := findVolume(tx, id), listSnapshots(tx, id)
-	if err := checkNotHeld(snapshots...); err != nil || volume == nil || getPurgeTime(tx, volume.Name) != 0 {
+	if err := checkVolumeNotHeld(tx, id); err != nil || volume == nil || getPurgeTime(tx, volume.Name) != 0 {
 		return err
 	}
 	if len(volume.GroupKey) > 0 {
@@ -84,6 +84,10 @@ func applyEndDeletion(tx *auditWriter, request *wire.EndDeletionRequest) error {
 	}
 	if purgeTime == 0 || purgeTime != request.PurgeTime {
 		return errcode.New(errcode.Conflict, "volume %016x was purged or undeleted meanwhile", request.Volume)
+	}
+	// A failback can bring a hold to a volume that was deleted before.
+	if err := checkVolumeNotHeld(tx, volume.Id); err != nil && request.Purge {
+		return err
 	}
 	clearDeletion(tx, volume, purgeTime)
 	if request.Purge {
@@ -161,7 +165,7 @@ func (s *purger) listJobs(reader kv.Reader) (jobs []snapshotJob) {
 			return true
 		}
 		// A recovery may have lost an undeletion.
-		if !needsPrivateEpochs(reader, findVolume(reader, request.Volume).GetName()) {
+		if !needsPrivateEpochs(reader, findVolume(reader, request.Volume).GetName()) && checkVolumeNotHeld(reader, request.Volume) == nil {
 			jobs = append(jobs, func(ctx context.Context) error { return s.proposeEndDeletion(ctx, rpc.NoMutation, "", request) })
 		}
 		return len(jobs) < maxSnapshotJobs

@@ -117,6 +117,21 @@ func releaseSessionHolds(tx kv.Writer, sessionID uint64, now cleanupTime) (more 
 	return len(holds) == cleanupBatchSize
 }
 
+// releaseInodeHolds releases the holds of all sessions on target.
+func releaseInodeHolds(tx kv.Writer, target address) {
+	var holds []hold
+	for sessionID := findNextHolder(tx, 0); sessionID != 0; sessionID = findNextHolder(tx, sessionID) {
+		prefix := target.appendTo(encodeHoldPrefix(sessionID))
+		tx.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
+			holds = append(holds, decodeHold(key))
+			return true
+		})
+	}
+	for _, h := range holds {
+		setHold(tx, h, false)
+	}
+}
+
 // findNextHolder returns the lowest session above afterSession that has holds, or 0.
 func findNextHolder(r kv.Reader, afterSession uint64) (sessionID uint64) {
 	r.Scan(kv.GetPrefixEnd(encodeHoldPrefix(afterSession)), []byte{prefixHold + 1}, func(key, _ []byte) bool {

@@ -104,16 +104,18 @@ func ImportRecords(tx kv.Writer, entry consensus.Entry, request *wire.ImportReco
 		return &wire.ImportRecordsResponse{}, err
 	}
 	t := newTreeWriter(&preservingWriter{Writer: tx}, format.VolumeID(request.Target.Volume), entry).withCommand(&wire.NamespaceCommand{ShardCount: request.ShardCount})
-	var ids []uint64
+	response := &wire.ImportRecordsResponse{}
 	if request.PurgesTrash {
+		var ids []uint64
 		for _, record := range t.scanTrash(t.loadTrashSummary().FirstId, cleanupBatchSize) {
 			ids = append(ids, record.Id)
 		}
 		if err := t.purgeTrash(ids); err != nil {
 			return nil, err
 		}
+		response.HasTrash, response.HasGarbage = len(ids) == cleanupBatchSize, t.mayHaveAnyTombstone()
 	}
-	return &wire.ImportRecordsResponse{HasTrash: len(ids) == cleanupBatchSize}, t.importRecords(request)
+	return response, t.importRecords(request)
 }
 
 func (t treeWriter) importRecords(request *wire.ImportRecordsRequest) error {
@@ -132,13 +134,16 @@ func (t treeWriter) importRecords(request *wire.ImportRecordsRequest) error {
 	return nil
 }
 
-// importInode leaves the deletion of an inode and its contents to the orphan queue.
+// importInode leaves the deletion of an inode and its contents to the orphan queue, unless request.DeletesAtOnce is set.
 func (t treeWriter) importInode(file format.FileID, record *wire.TreeRecord, request *wire.ImportRecordsRequest) error {
 	local, exported := t.findInode(file), record.Inode
 	if exported.GetLinkCount() == 0 {
 		if local.GetLinkCount() > 0 && file != format.RootID {
 			local.LinkCount, local.EntryCount, local.SubdirectoryCount = 0, 0, 0
 			storeInode(t.tx, address{t.volume, file}, local)
+		}
+		if request.DeletesAtOnce && file != format.RootID {
+			t.reclaimAtOnce(file, format.GetFileShard(file, request.ShardCount))
 		}
 		return nil
 	}
@@ -161,6 +166,34 @@ func (t treeWriter) importInode(file format.FileID, record *wire.TreeRecord, req
 		t.tx.Delete(key)
 	}
 	return nil
+}
+
+// reclaimAtOnce ends the holds and the grace period of an inode without links.
+func (t treeWriter) reclaimAtOnce(file format.FileID, fileShard uint32) {
+	if t.findInode(file).GetHoldCount() > 0 {
+		releaseInodeHolds(t.tx, address{t.volume, file})
+	}
+	switch inode := t.findInode(file); {
+	case inode == nil: // An unfinished creation may have left contents.
+		getTombstoneQueue(fileShard).addItem(t.tx, queueItem{address: address{t.volume, file}})
+	case inode.TrashCount > 0:
+		t.trashInode(file, inode, fileShard)
+	default:
+		t.deleteInode(file, inode, fileShard)
+	}
+}
+
+// mayHaveAnyTombstone is mayHaveTombstone for all files of the volume.
+func (t treeReader) mayHaveAnyTombstone() (isFound bool) {
+	prefix, queueKeySize, count := []byte{prefixTombstone}, len(getTombstoneQueue(0)), 0
+	t.reader.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if len(key) > queueKeySize {
+			count++
+			isFound = count > maxSearchedTombstones || decodeAddress(value).volume == t.volume
+		}
+		return !isFound
+	})
+	return isFound
 }
 
 // mayHaveTombstone reports whether contents that are imported now could still be deleted or trashed.
