@@ -12,7 +12,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
-	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -22,7 +21,7 @@ const (
 	maxBatchBlocks = 32 << 20 / format.BlockSize
 	// eagerBatchBlocks is the size from which a batch is committed as soon as the previous one is, so that a large file is
 	// uploaded while it is written. It fills the fragments that one commit has in flight.
-	eagerBatchBlocks = session.TransferConcurrency * format.FragmentBlocks
+	eagerBatchBlocks = content.UploadWindowBlocks
 	// maxBufferedBlocks bounds the batches of all files.
 	maxBufferedBlocks = 4 * maxBatchBlocks
 	// maxBatchAge is how long a write waits for Sync before it is committed anyway.
