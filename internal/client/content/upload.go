@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// UploadWindowBlocks is the number of blocks that one commit has in flight at most.
+// UploadWindowBlocks is the number of blocks that one commit has in flight on a LAN.
 const UploadWindowBlocks = session.TransferConcurrency * format.FragmentBlocks
 
 // wanUploadConcurrency fragments fill a link of 8 Gbit/s at 30 ms.
