@@ -374,3 +374,42 @@ for 220 s. Then it rolled a disk back during the final `fsck`; the same historie
 
 I read the changes to the existing tests in `acceptance` and `simulation`, and to the faults of `chaos`. They add faults and checks, with one exception. The comparison
 of requests now ignores the value of `shard`, which follows from a random ID and not from a length. That is as strict about P5.
+
+## Repeat after the mirror, SMB and the new request path
+
+A sixth checker, a model that wrote none of the product, read the changes of the request path and recorded clients on real processes. No run lost data or read a wrong byte.
+All shared one machine, at load averages of 35 to 250. The counts are those of one run of every check on `c18a4537`.
+
+| Promise | Check | Counts and result |
+| --- | --- | --- |
+| P1, P2; a failed call has no effect; locks; snapshots are one instant | Histories of the SDK, mounts and SMB in three clusters, one of which ignores case. Servers and clients were killed, paused, slowed and cut off, also with old and empty disks. | Held: 425,827 calls, 181 faults and procedures, 1,390 linearizable histories |
+| P3 | Those, and reads after bytes of every storage server were inverted | Held: 328 right reads and 32 `ErrCorrupt` |
+| P4; no error while quorums exist | Every call of a client without a fault of its own | Held: at most 1.96 s with client faults only, and 12.3 s when a majority was paused for 11 s |
+| P5 | A scan of disks and logs for contents, names, keys and a length | Held in 2.1 GiB |
+| A broken link between metadata servers is tunnelled | Cuts of 35 s, one two-way and one one-way | Held: no call over 2.1 s |
+| Servers restart with a minority down | Without a reboot; and without their proofs, by `cluster resume` | Held, once each |
+| After `force-rejoin` a file is an older version or an error, and its writer is refused | Three mounts, with the loss of two of three disks | Held: 6 versions, 21 errors, 3 refusals |
+| The trash keeps each removed file | Listing, restore and comparison | Held: 4,914 files |
+| A new file is in the directory that has its path | `WriteFile` while the directory is rotated | Held: 16,672 files |
+| Removal from a group, a wall, disabling and revocation bind at once | Mounts with leases that append and read | Held: 15,571 calls, of which 2,583 were later and refused; 12 faults |
+| A promoted standby has one instant, and admits nobody before the review; a switch loses nothing; holds survive a failback | Each tree must equal a prefix of its writer's calls, within known bounds | Held: 10,604 mutations, 14 kills of the mirror, 16 faults, 13 trees |
+| SMB's share modes, locks and names hold between laptops | Three servers and a mount | Held: 15,765 calls, 12 faults. No write landed within 227 locks; before `b6c5426e`, one did within 65 of 218. |
+| Leases are never stale; large and buffered writes are whole | A second mount compares | Held: 1,056 changes, 1,161 writes, 12 faults |
+| Paced turns and compaction change no answer | `mixed` and `random-read` with 560 clients, beside snapshots | Held: 12 faults. The storage servers paced their turns; a metadata server did in a run on `812f197f`. |
+| `blindfs chaos` | 24 client processes | Passed: 40,304 calls, 66 faults |
+| Intact data is not reported as damaged | `fsck`, `volume rekey` and `snapshot diff` after a failback | **Failed**, and fixed |
+
+**A failback after a lost key reported false damage.** The files that it removed stayed unlinked for their grace period, under a key that the new keyring lacks. `volume rekey` and `snapshot diff` exited with 7 for
+15 to 25 s. `fsck` did so until the mirror ran again, and for as long as a snapshot from those seconds existed. Without the lost key all passed.
+`36b18ec5` fixes it. Every check passed again on that commit, with 438,707 calls and 183 faults and procedures in the three histories.
+
+Eleven earlier histories, on six commits from `769afacc` on, had 1,343,029 calls and 681 faults and procedures. All were linearizable, but two runs failed other checks. In one, my script requested a shard move from an outdated status, and was
+rightly refused. The other was built with `-race` and reported no race, but calls took up to 45 s, and two failed, after a restart of all servers. I attribute that to one shard's replay of 10,000 entries under the detector.
+Without it, the same seed passed, and such restarts took at most 1.9 s.
+
+Not checked: power loss, clock jumps, full disks, failed drives, quotas, separate machines, and Windows and macOS clients.
+
+### Changed test
+
+`TestVolumeAdministratorRevokesBeforeMembersAreAdmitted` is stricter than the test that `57543feb` replaced, which required only that one revocation return no error. It drops that test's order, a revocation before the cluster's
+confirmation, and requires a refusal there. It checks the purpose instead: the revoked and the walled person are refused at every stage. It failed with each of four bugs that I planted in `review.go`.
