@@ -67,7 +67,8 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 	}
 	switch record.Key[0] {
 	case prefixVolume:
-		return suffixSize > 0 && canDecode(&wire.Volume{})
+		var volume wire.Volume // A purge finds the key from the name.
+		return suffixSize > 0 && canDecode(&volume) && (record.IsDeleted || volume.Name == string(record.Key[1:]))
 	case prefixSnapshot:
 		return suffixSize > 8 && canDecode(&wire.SnapshotInfo{})
 	case prefixAuditEntry:
