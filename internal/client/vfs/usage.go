@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // listingConcurrency is the number of directories that MeasureUsage lists at once.
@@ -54,7 +56,24 @@ func (v *Volume) MeasureUsage(ctx context.Context, path string, reportSubdirecto
 	w.listings.SetLimit(listingConcurrency)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return w.sumNode(w.startNode(ctx, path, info))
+	total, err := w.sumNode(w.startNode(ctx, path, info))
+	if err == nil {
+		err = v.checkSnapshotExists(ctx)
+	}
+	return total, err
+}
+
+// checkSnapshotExists fails if v is a deleted snapshot. The shards drop one at different times, and all after its deletion.
+func (v *Volume) checkSnapshotExists(ctx context.Context) error {
+	id := v.tree.GetSnapshotID()
+	if id == 0 {
+		return nil
+	}
+	snapshots, err := v.tree.ListSnapshots(ctx)
+	if err == nil && !slices.ContainsFunc(snapshots, func(info *wire.SnapshotInfo) bool { return info.Id == id }) {
+		return errcode.New(errcode.FileDeleted, "snapshot %d was deleted", id)
+	}
+	return err
 }
 
 func (r *Usage) addUsage(other Usage) {

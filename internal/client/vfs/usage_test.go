@@ -65,3 +65,21 @@ func TestUsageOfDeletedSnapshotFails(t *testing.T) {
 		require.ErrorIs(t, <-result, errcode.FileDeleted)
 	})
 }
+
+// A listing can succeed although another shard has dropped the snapshot, so only the cluster group can vouch for the total.
+func TestUsageOfSnapshotDeletedBeforeTheTotalFails(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx := t.Context()
+		volume, err := vfs.NewClient(cluster.Dial("client", nil), simcluster.VolumeName).Volume(ctx, "")
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		require.NoError(t, volume.MkdirAll(ctx, "/a", 0o755))
+		require.NoError(t, volume.CreateSnapshot(ctx, "monday"))
+		snapshot, err := volume.OpenSnapshot(ctx, "monday")
+		require.NoError(t, err)
+		_, err = snapshot.MeasureUsage(ctx, "/", func(vfs.Usage) {})
+		require.NoError(t, err)
+		_, err = snapshot.MeasureUsage(ctx, "/", func(vfs.Usage) { require.NoError(t, volume.DeleteSnapshot(ctx, "monday")) })
+		require.ErrorIs(t, err, errcode.FileDeleted)
+	})
+}
