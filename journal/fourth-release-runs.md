@@ -1,5 +1,50 @@
 # The speed of the fourth release
 
+## The final comparison
+
+**The targets of three times the rate, and of 30,000/s at a p99 of 20 ms, are missed.** `mixed` is 1.23 times as fast as in `2009b4a` by the medians, and the ranges do not overlap. [The method](../docs/performance.md#method)
+and the settings of `bench` are those of the next section, and the builds alternated. No run had an error or a wrong answer.
+
+| | `2009b4a` | `a58bb59f` |
+| --- | --- | --- |
+| Wait for the host, vCPU seconds | 54 / 12 / 6.5 | 15 / 12 / 4.0 |
+| `mixed`, mutations/s | 15,028 / 15,112 / 16,260 | 17,724 / 19,455 / 18,520 |
+| p99 ms | 88 / 106 / 96 | 74 / 75 / 80 |
+| CPU µs per mutation | Not taken | 857 / 859 / 862 |
+| 8,000/s offered, for 6 s: p50 ms | 8.1 / 5.4 / 5.6 | 4.8 / 4.9 / 4.7 |
+| p99 ms | 25 / 19.7 / 12 | 16 / 16 / 14 |
+| 12,000/s offered: p50 ms | 181 / 7.4 / 7.0 | 8.4 / 8.1 / 8.4 |
+| p99 ms | 824 / 39 / 39 | 22 / 21 / 25 |
+| `shared-log`, appends/s | 29,458 / 30,782 / 32,461 | 47,942 / 50,412 / 52,223 |
+| `small-files`, files/s | 2,510 / 2,673 / 2,773 | 2,631 / 2,767 / 2,853 |
+| `small-write`, one client: p50 ms | 2.2 / 2.0 / 2.0 | 2.3 / 2.0 / 1.9 |
+
+[Other runs](storage-feedback.md), of 12 s after 27 s and on another VM, made 24,200 and 26,100/s. I do not know how much of the difference is the host, and how much the shorter run.
+The limit is the total CPU time of 860 µs, over [clients](client-cache-misses.md), [metadata servers](turn-pacing.md) and storage servers. [Chained commits](chained-commits.md) did not lower it.
+
+### The first release, and two options
+
+**This series is inconclusive.** Its vCPUs waited for the host for 24 to 34% of the time, except in the last run of `c18a4537`, with 8%. The closed loop ran for 15 s after 25 s, and the fixed rate for 10 s after 22 s.
+
+| | Runs |
+| --- | --- |
+| `7213ce6`, mutations/s | 10,763 / 7,361 / 9,465 |
+| `c18a4537` | 7,551 / 7,304 / 20,362 |
+| 14,000/s offered, completed/s (p99 ms) | 8,232 (4,600) / 13,080 (528) / 13,972 (26) |
+| Without [paced turns](turn-pacing.md) | 6,691 (5,784) / 8,866 (4,114) / 13,986 (25) |
+| Without [the early copies of small puts](faults-at-capacity.md#a-late-forwarder) | 9,957 (3,338) / 10,030 (3,330) / 13,982 (27) |
+
+The last run shows no harm from either option, so both stay. The first two do not exclude that a starved host slows the new build more than the first release.
+
+### Memory
+
+Resident MiB of `b561d7c8` at 4,000 offered mutations/s from 512 clients, on a busy machine. The 4.8 million mutations had no error or wrong answer.
+
+| Minute | 1 | 5 | 9 | 13 | 17 | 21, while verifying | Soft limit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The largest metadata server | 684 | 2,331 | 2,448 | 2,574 | 2,576 | 2,498 | 6,144 |
+| The largest storage server | 347 | 394 | 407 | 415 | 413 | 454 | 1,536 |
+
 ## One machine
 
 **The targets of three times the rate, and of 30,000/s at a p99 of 20 ms, are missed.** By the medians, `mixed` is 1.11 times as fast as in the third release, and the ranges overlap.
