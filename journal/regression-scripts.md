@@ -19,3 +19,13 @@ timing no longer fits, proves nothing, so each needs a test here that is as stri
 | lead2 | A restored volume takes no write under the old key, in the revoked member's own cluster either. | None | `TestRestoredKeySealsNoNewData` |
 | mnt12 | A mount that may not trace refuses to start. | None | `TestRefusedMountPrintsCommandThatMounts`, `TestAppendsAreExactAfterShortWrite` |
 | known5, known39-offset | They still show their behaviour, which is [beyond a fix](mapping-rules.md) and a stated limit. | | `TestCallsThatSendNoRequest` |
+
+## The other checks of the fourth release
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The scripts | `c85ec992`, `70afceda` | 143 and 142 pass. The second run showed [bak10](bugs/bak10-du-of-deleted-snapshot.md) again, which is fixed. |
+| 10,000 seeds of `TestSeeds` | `75c3eab3` | Seeds 197 and 5412 failed with [one error](bugs/seed197-forwarded-call-is-unsupported.md), which is fixed. None had a wrong answer. |
+| pjdfstest, fsx and SQLite, with leases off, on, and on with `--write-back` | `75c3eab3` | Each mode passes 8,798 checks, 30,000 operations and 1,200 transactions. |
+| A rolling upgrade from `2009b4a` under load | `8e110c16` | Passes |
+| The README's commands in a fresh clone, on 2 cores of a busy 2.1 GHz machine, with an empty build cache | `a58bb59f` | Both pass. The demo took 322 s and the tests 871 s, which misses the 10 minutes. With a mostly warm cache, an earlier commit's tests took 4.5 minutes. |
