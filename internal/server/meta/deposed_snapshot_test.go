@@ -20,7 +20,7 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-// consensusFilter drops the Raft messages and surveys, forwarded ones included, to the addresses that isCut selects.
+// consensusFilter drops the Raft messages and surveys, forwarded and tunneled ones included, to the addresses that isCut selects.
 type consensusFilter struct {
 	rpc.Network
 	isCut func(address string) bool
@@ -28,6 +28,14 @@ type consensusFilter struct {
 
 func (n consensusFilter) Dial(ctx context.Context, address string) (rpc.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &filteredConn{Conn: conn, address: address, isCut: n.isCut}, nil
+}
+
+func (n consensusFilter) DialTunnel(ctx context.Context, proxyAddress, address string) (rpc.Conn, error) {
+	conn, err := n.Network.DialTunnel(ctx, proxyAddress, address)
 	if err != nil {
 		return nil, err
 	}
