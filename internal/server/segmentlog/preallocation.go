@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // renewPreallocation allocates Options.PreallocationBytes after tail, and in a spare for the next segment. If that
@@ -16,7 +18,7 @@ func (l *Log) renewPreallocation(tail Position) {
 	}
 	offset := int64(tail.Offset)
 	length := max(min(size, int64(l.options.SegmentSize)-offset), 1)
-	if err := errors.Join(l.active.file.Preallocate(offset, length), l.preallocateSpare()); err == nil || errors.Is(err, errors.ErrUnsupported) {
+	if err := errors.Join(disk.Preallocate(l.active.file, offset, length), l.preallocateSpare()); err == nil || errors.Is(err, errors.ErrUnsupported) {
 		l.renewalPosition = Position{Segment: tail.Segment, Offset: uint32(offset + size/2)}
 	}
 }
@@ -38,5 +40,5 @@ func (l *Log) preallocateSpare() error {
 		l.spares = append(l.spares, spare)
 		l.mutex.Unlock()
 	}
-	return errors.Join(file.Preallocate(0, l.options.PreallocationBytes), file.Close())
+	return errors.Join(disk.Preallocate(file, 0, l.options.PreallocationBytes), file.Close())
 }

@@ -109,7 +109,7 @@ func (l *Log) prepareReserveFile(f reserveFile) error {
 		err = writeZeros(file, 0, f.fileSize)
 	}
 	if err == nil && f.fileSize < f.allocatedSize {
-		if err = file.Preallocate(0, f.allocatedSize); errors.Is(err, errors.ErrUnsupported) {
+		if err = disk.Preallocate(file, 0, f.allocatedSize); errors.Is(err, errors.ErrUnsupported) {
 			err = nil
 		}
 	}

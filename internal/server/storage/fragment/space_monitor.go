@@ -110,7 +110,7 @@ func (s *Store) growBallast(size int64) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(file.Preallocate(0, size), file.Close())
+	err = errors.Join(disk.Preallocate(file, 0, size), file.Close())
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
