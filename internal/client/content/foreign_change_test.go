@@ -53,7 +53,7 @@ func (f *watchedFile) writeIfPrivate(value byte, blockIndex int) error {
 }
 
 func runAtFeatureLevels(t *testing.T, test func(*simcluster.Cluster, *watchedFile)) {
-	for name, options := range map[string]simcluster.Options{"level 2": {IsAtFeatureLevel2: true}, "level 3": {}} {
+	for name, options := range map[string]simcluster.Options{"level 2": {FeatureLevel: format.FeatureLevel2}, "level 3": {}} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) { test(cluster, newWatchedFile(t, cluster)) })
 		})

@@ -83,9 +83,9 @@ func TestUnusedAndReclaimedPredictionsHaveNoEffect(t *testing.T) {
 }
 
 func TestCreationIncludesHoldFromFeatureLevel3(t *testing.T) {
-	for isAtLevel2, expectedCount := range map[bool]int64{false: 0, true: 1} {
+	for level, expectedCount := range map[uint32]int64{0: 0, format.FeatureLevel2: 1} {
 		var recorder requestRecorder
-		simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: isAtLevel2, ConfigureMeta: recorder.configureMeta}, func(t *testing.T, cluster *simcluster.Cluster) {
+		simcluster.Run(t, simcluster.Options{FeatureLevel: level, ConfigureMeta: recorder.configureMeta}, func(t *testing.T, cluster *simcluster.Cluster) {
 			holder := cluster.OpenVolume("holder")
 			openAndClose(t, holder, clienttest.CreateInode(t, holder, format.RootID, "file", namespace.NewInode{IsHeld: true}).ID)
 			require.Equal(t, expectedCount, recorder.holdCount.Load())

@@ -96,7 +96,7 @@ func createProgram(t *testing.T, cluster *simcluster.Cluster) *vfs.File {
 }
 
 func TestWriteClearsSetIDAtFeatureLevel2(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{FeatureLevel: format.FeatureLevel2}, func(t *testing.T, cluster *simcluster.Cluster) {
 		file, owner := createProgram(t, cluster), openSimulatedVolume(t, cluster, "owner")
 		for range 2 {
 			require.NoError(t, owner.Chmod(t.Context(), "/program", fs.ModeSetuid|0o755))

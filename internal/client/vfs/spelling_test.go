@@ -136,7 +136,7 @@ func TestRestoreSkipsCollidingNames(t *testing.T) {
 }
 
 func TestIgnoringCaseNeedsFeatureLevel3(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{FeatureLevel: format.FeatureLevel2}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator := cluster.Dial("creator", nil)
 		require.ErrorIs(t, administrator.CreateVolumeWithFolding(t.Context(), "first", naming.Unicode15), errcode.UnsupportedVersion)
 		// This skips the client's check.

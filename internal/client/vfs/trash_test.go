@@ -14,6 +14,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -239,7 +240,7 @@ func TestTrashKeepsWritesToOpenFile(t *testing.T) {
 }
 
 func TestTrashNeedsFeatureLevel3(t *testing.T) {
-	runTrashTest(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, f trashFixture) {
+	runTrashTest(t, simcluster.Options{FeatureLevel: format.FeatureLevel2}, func(t *testing.T, f trashFixture) {
 		f.putFile("/file", "data")
 		id := f.lookUpID("file")
 		f.removePaths("/file")

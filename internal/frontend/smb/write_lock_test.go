@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
@@ -28,7 +29,7 @@ func TestWriteNeverLandsInsideOtherLaptopsLock(t *testing.T) {
 		offset  uint64
 		options simcluster.Options
 	}{
-		"write": {}, "append": {offset: winfs.AppendOffset}, "stream": {stream: ":notes"}, "level 2": {options: simcluster.Options{IsAtFeatureLevel2: true}},
+		"write": {}, "append": {offset: winfs.AppendOffset}, "stream": {stream: ":notes"}, "level 2": {options: simcluster.Options{FeatureLevel: format.FeatureLevel2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -80,7 +81,7 @@ func TestLocksOnOtherBytesStarveNoWrite(t *testing.T) {
 
 func TestRacingWritesOfTwoLaptopsNeverConflict(t *testing.T) {
 	t.Parallel()
-	for _, options := range []simcluster.Options{{}, {IsAtFeatureLevel2: true}} {
+	for _, options := range []simcluster.Options{{}, {FeatureLevel: format.FeatureLevel2}} {
 		simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 			time.Sleep(10 * time.Second) // The cluster reaches its feature level.
 			laptops := []*laptop{startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob")}

@@ -8,9 +8,11 @@ const (
 	FeatureLevel2 = 2
 	// FeatureLevel3 is the level of the fourth release.
 	FeatureLevel3 = 3
+	// FeatureLevel4 is the level of the fifth release.
+	FeatureLevel4 = 4
 	// MinFeatureLevel is the lowest level of a running peer, so features up to it need no check. Stored data and logged
 	// commands can be of any level.
 	MinFeatureLevel = FeatureLevel2
 	// CurrentFeatureLevel is the highest level that this build supports.
-	CurrentFeatureLevel = FeatureLevel3
+	CurrentFeatureLevel = FeatureLevel4
 )

@@ -249,7 +249,7 @@ func TestDisableSelectsOnlyTheMembersDevices(t *testing.T) {
 }
 
 func TestDisableIsRefusedAtFeatureLevel2(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{FeatureLevel: format.FeatureLevel2}, func(t *testing.T, cluster *simcluster.Cluster) {
 		_, err := dialOperator(cluster).Disable(t.Context(), keyring.AdministratorName, member.DisableOptions{})
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -93,7 +94,7 @@ func TestOperatorErasesOnlyItsOwnSnapshots(t *testing.T) {
 
 // A replica of the previous release would purge a volume without snapshots at once.
 func TestDeletionIsRefusedAtFeatureLevel2(t *testing.T) {
-	simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{FeatureLevel: format.FeatureLevel2}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
 		file := clienttest.CreateFile(t, cluster.OpenVolume("creator"), []byte("brief"))
 		record, err := administrator.FetchVolume(ctx, simcluster.VolumeName)

@@ -9,14 +9,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestLargeMapIsFetchedOnceAndFollowedByChanges(t *testing.T) {
-	for _, isAtLevel2 := range []bool{false, true} {
-		t.Run(fmt.Sprint("level 2: ", isAtLevel2), func(t *testing.T) {
-			options := simcluster.Options{IsAtFeatureLevel2: isAtLevel2, ConfigureMeta: func(config *meta.Config) { config.PlacementGroupCount = 1100 }}
+	for _, level := range []uint32{0, format.FeatureLevel2} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
+			options := simcluster.Options{FeatureLevel: level, ConfigureMeta: func(config *meta.Config) { config.PlacementGroupCount = 1100 }}
 			simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 				time.Sleep(2 * time.Second)
 				follower := cluster.Dial("follower", nil)
@@ -29,7 +30,7 @@ func TestLargeMapIsFetchedOnceAndFollowedByChanges(t *testing.T) {
 				before := follower.Pool().GetTraffic()
 				actual, err := follower.RefreshCluster(t.Context())
 				require.NoError(t, err)
-				require.Equal(t, isAtLevel2, follower.Pool().GetTraffic().Sub(before).ByteCount > 1000)
+				require.Equal(t, level == format.FeatureLevel2, follower.Pool().GetTraffic().Sub(before).ByteCount > 1000)
 				expected, err := cluster.Dial("newcomer", nil).RefreshCluster(t.Context())
 				require.NoError(t, err)
 				require.True(t, expected.Placement.Servers[1].Down)

@@ -22,15 +22,17 @@ import (
 )
 
 // Servers of the previous release refuse a request with a field that they lack, and so does this test's cluster.
-func TestClientsSendOnlyReleasedFieldsAtFeatureLevel2(t *testing.T) {
+func TestClientsSendOnlyReleasedFields(t *testing.T) {
 	for name, runWorkload := range map[string]func(*testing.T, *simcluster.Cluster){
 		"ContendedAppends": runContendedAppends, "CutOffAppends": runCutOffAppends, "RefusedAppends": runRefusedAppends,
 		"PinnedLease": runPinnedLease, "Restore": runRestore,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			simcluster.Run(t, simcluster.Options{IsAtFeatureLevel2: true}, runWorkload)
-		})
+		for level := uint32(format.MinFeatureLevel); level < format.CurrentFeatureLevel; level++ {
+			t.Run(fmt.Sprint(name, "AtLevel", level), func(t *testing.T) {
+				t.Parallel()
+				simcluster.Run(t, simcluster.Options{FeatureLevel: level}, runWorkload)
+			})
+		}
 	}
 }
 

@@ -46,9 +46,9 @@ type Options struct {
 	Logger           *slog.Logger
 	// AreClientsDistant makes clients use the relay whatever their round-trip time.
 	AreClientsDistant bool
-	// IsAtFeatureLevel2 keeps the cluster at that level, as during a rolling upgrade, and fails the test for each method
-	// and field in a client's request that the release of that level would refuse.
-	IsAtFeatureLevel2 bool
+	// FeatureLevel, if not 0, keeps the cluster at that released level, as during a rolling upgrade, and fails the test for
+	// each method and field in a client's request that the release of that level would refuse.
+	FeatureLevel uint32
 	// IgnoresCase creates the volume with naming.Unicode15, once the cluster has its feature level.
 	IgnoresCase bool
 	// Observe, if set, sees every request that a server receives. It is called concurrently.

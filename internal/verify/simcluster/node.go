@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
@@ -126,11 +125,11 @@ func (n *Node) CopyDisk() *vfs.MemFS {
 func (n *Node) newNetwork() rpc.Network {
 	network := n.cluster.Net.NewHost(n.Name, rpc.Peer{Role: n.role, Name: n.Name})
 	options := n.cluster.options
-	if options.Observe == nil && !options.IsAtFeatureLevel2 {
+	if options.Observe == nil && options.FeatureLevel == 0 {
 		return network
 	}
 	return rpc.ObserveRequests(network, func(caller rpc.Peer, methodName string, request rpc.Message) {
-		if options.IsAtFeatureLevel2 {
+		if options.FeatureLevel != 0 {
 			n.cluster.checkReleasedFields(caller, methodName, request)
 		}
 		if options.Observe != nil {
@@ -157,8 +156,8 @@ func (n *Node) newMetaConfig() meta.Config {
 		LogSegmentBytes:     256 << 10,
 		Cluster:             cluster.Options{StorageServerCount: options.StorageCount},
 	}
-	if options.IsAtFeatureLevel2 {
-		config.Cluster.MaxFeatureLevel = new(uint32(format.FeatureLevel2))
+	if options.FeatureLevel != 0 {
+		config.Cluster.MaxFeatureLevel = &options.FeatureLevel
 	}
 	if options.ConfigureMeta != nil {
 		options.ConfigureMeta(&config)
