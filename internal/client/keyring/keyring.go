@@ -256,6 +256,9 @@ func (k *Keyring) HasRecord(signed []byte) bool {
 	return slices.ContainsFunc(k.volume.Keyring, func(record []byte) bool { return bytes.Equal(record, signed) })
 }
 
+// GetLastRecord returns the signed record of the newest epoch, which identifies the whole chain.
+func (k *Keyring) GetLastRecord() []byte { return k.volume.Keyring[len(k.volume.Keyring)-1] }
+
 // Keys returns the keys of all epochs.
 func (k *Keyring) Keys() *seal.Keys {
 	return seal.NewKeys(format.VolumeID(k.volume.Id), k.epochKeys...).WithNameFolding(k.getNameFolding())

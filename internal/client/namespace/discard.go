@@ -45,7 +45,7 @@ func (t *Tree) discardContents(id format.FileID, sessionID uint64) {
 
 // sendDiscard returns the shard's refusal, or errCreatorReplaced once sessionID has ended.
 func (t *Tree) sendDiscard(ctx context.Context, id format.FileID, sessionID uint64) error {
-	_, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
+	_, err := t.volume.RunOperation(ctx, session.AcceptAnySession, func(ctx context.Context, operation *wire.OperationID) error {
 		if operation.Session != sessionID {
 			return errCreatorReplaced
 		}

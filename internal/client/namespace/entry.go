@@ -74,7 +74,7 @@ func (t *Tree) changeNamespace(ctx context.Context, build func(context.Context, 
 	if err := t.volume.CheckLive(); err != nil {
 		return nil, err
 	}
-	recorded, err := t.volume.Client.RunOperation(ctx, t.volume.Shard, t.guard, func(ctx context.Context, operation *wire.OperationID) error {
+	recorded, err := t.volume.RunOperation(ctx, t.guard, func(ctx context.Context, operation *wire.OperationID) error {
 		var refusal error
 		err := t.volume.Retry(ctx, func() error {
 			keys := t.volume.Keys()

@@ -78,7 +78,7 @@ type Client struct {
 	holdSequence atomic.Uint64
 	// recoverSession is nil until SetSessionRecovery.
 	recoverSession func(context.Context, uint64)
-	// groups caches the keyrings of groups, whose keys of past epochs never change.
+	// groups caches the keyrings of groups.
 	groups *lru.Cache[string, *keyring.Keyring]
 	// replaceKey is nil until SetKeyReplacer.
 	replaceKey func(ctx context.Context, volumeName string) error

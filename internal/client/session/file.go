@@ -60,7 +60,7 @@ func (f *File) BeginOperation(ctx context.Context, guard Guard) (*Operation, err
 	if err := f.Volume.CheckLive(); err != nil {
 		return nil, err
 	}
-	return f.Volume.Client.BeginOperation(ctx, f.Shard, guard)
+	return f.Volume.Client.BeginOperation(ctx, f.Shard, f.Volume.guardKeys(guard))
 }
 
 // RecordChange records that the client has seen a generation of the file that another client committed.

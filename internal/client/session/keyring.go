@@ -96,11 +96,7 @@ func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDele
 		if err != nil {
 			return nil, err
 		}
-		group, err := c.openGrantGroup(ctx, volume)
-		if err != nil {
-			return nil, err
-		}
-		opened, err := keyring.OpenThroughGroup(name, volume, c.config.Identity, c.config.Trust, group)
+		opened, err := c.openGrant(ctx, name, volume)
 		if !errors.Is(err, errcode.Corrupt) || volume.KeyEpoch <= previousEpoch {
 			return opened, err
 		}
@@ -111,22 +107,26 @@ func (c *Client) OpenStoredKeyring(ctx context.Context, name string, includeDele
 // maxCachedGroups exceeds the number of groups of most people.
 const maxCachedGroups = 256
 
-// openGrantGroup returns the keyring of the group to which the grant in volume is wrapped, or nil for none.
-func (c *Client) openGrantGroup(ctx context.Context, volume *wire.Volume) (*keyring.Keyring, error) {
+// openGrant verifies volume, and decrypts its grant, which can be wrapped to a group.
+func (c *Client) openGrant(ctx context.Context, name string, volume *wire.Volume) (*keyring.Keyring, error) {
 	if volume.GrantGroup == "" || chain.IsGroupName(volume.Name) {
-		return nil, nil
+		return keyring.Open(name, volume, c.config.Identity, c.config.Trust)
 	}
+	// A recovery can have given a cached epoch's number to another key. The grant then does not decrypt.
 	if group, isCached := c.groups.Get(volume.GrantGroup); isCached && group.Epoch() >= chain.GetGroupEpoch(volume.Grant) {
-		return group, nil
+		if opened, err := keyring.OpenThroughGroup(name, volume, c.config.Identity, c.config.Trust, group); !errors.Is(err, errcode.Corrupt) {
+			return opened, err
+		}
 	}
 	if !chain.IsGroupName(volume.GrantGroup) {
 		return nil, errcode.New(errcode.Corrupt, "the grant of volume %q is for %q, which is not a group", volume.Name, volume.GrantGroup)
 	}
 	group, err := c.OpenKeyring(ctx, volume.GrantGroup)
-	if err == nil {
-		c.groups.Add(volume.GrantGroup, group)
+	if err != nil {
+		return nil, err
 	}
-	return group, err
+	c.groups.Add(volume.GrantGroup, group)
+	return keyring.OpenThroughGroup(name, volume, c.config.Identity, c.config.Trust, group)
 }
 
 // FetchGroup returns the verified chain of the group whose keyring is called name. The device need not be a member.

@@ -70,6 +70,9 @@ func (r Retrier) runAttempts(ctx context.Context, attempt func() error) error {
 
 // Retry calls attempt until it succeeds, or its error is final under the policy of [Retrier].
 func (v *Volume) Retry(ctx context.Context, attempt func() error) error {
+	if err := v.verifyKeys(ctx, v.Client.GetLastSessionID()); err != nil {
+		return err
+	}
 	return v.NewRetrier().runAttempts(ctx, attempt)
 }
 

@@ -17,7 +17,7 @@ var ErrNoSnapshotKey = fmt.Errorf("%w: a failback has replaced the keys of the s
 
 // OpenSnapshot returns a read-only Volume for a snapshot of v.
 func (v *Volume) OpenSnapshot(ctx context.Context, info *wire.SnapshotInfo) (*Volume, error) {
-	keys := v.Keys()
+	keys := v.keys.Load()
 	if info.HasOwnKeyring || v.HasOwnKeyring {
 		open := v.Client.OpenKeyring
 		if info.HasOwnKeyring {
@@ -30,9 +30,9 @@ func (v *Volume) OpenSnapshot(ctx context.Context, info *wire.SnapshotInfo) (*Vo
 			return nil, err
 		}
 		if format.VolumeID(opened.VolumeID()) != v.ID {
-			return nil, errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
+			return nil, v.newRecreatedError()
 		}
-		keys = opened.Keys()
+		keys = newLoadedKeys(opened, 0)
 	}
 	snapshot := v.Client.newVolume(v.name, v.ID, keys)
 	snapshot.SnapshotID, snapshot.HasOwnKeyring = info.Id, info.HasOwnKeyring

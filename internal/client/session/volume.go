@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/seal"
@@ -20,38 +21,43 @@ type Volume struct {
 	Shard uint32
 	// SnapshotID is 0 unless the Volume is from OpenSnapshot.
 	SnapshotID uint64
-	// HasOwnKeyring is set for a snapshot whose keys are not the live volume's. They never change.
+	// HasOwnKeyring is set for a snapshot or backup whose keys are not the live volume's. They never change.
 	HasOwnKeyring bool
 
 	name  string
-	keys  atomic.Pointer[seal.Keys]
+	keys  atomic.Pointer[loadedKeys]
 	files *lru.Cache[format.FileID, *File]
 	// isReadOnly is that of the keyring loaded last.
 	isReadOnly        atomic.Bool
 	isRecoveryEnabled atomic.Bool
 	// replacementLock lets one call at a time replace a retired key.
 	replacementLock chan struct{}
+	// verification lets one call at a time verify keys.
+	verification *semaphore.Weighted
 }
 
 // OpenVolume returns a volume with its verified keys.
 func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
+	sessionID := c.GetLastSessionID()
 	opened, err := c.OpenKeyring(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return c.NewVolumeFromKeyring(name, opened), nil
+	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), newLoadedKeys(opened, sessionID))
+	v.isReadOnly.Store(opened.IsReadOnly())
+	return v, nil
 }
 
-// NewVolumeFromKeyring returns a volume with the keys of opened. It sends no request.
+// NewVolumeFromKeyring returns a volume with the keys of opened, which only decrypts. It sends no request.
 func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Volume {
-	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), opened.Keys())
-	v.isReadOnly.Store(opened.IsReadOnly())
+	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), newLoadedKeys(opened, 0))
+	v.HasOwnKeyring = true
 	return v
 }
 
-func (c *Client) newVolume(name string, id format.VolumeID, keys *seal.Keys) *Volume {
+func (c *Client) newVolume(name string, id format.VolumeID, keys *loadedKeys) *Volume {
 	v := &Volume{Client: c, ID: id, Shard: format.GetVolumeShard(id, c.shardCount), name: name, files: NewCache[format.FileID, *File](MaxCachedFiles)}
-	v.replacementLock = make(chan struct{}, 1)
+	v.replacementLock, v.verification = make(chan struct{}, 1), semaphore.NewWeighted(1)
 	v.keys.Store(keys)
 	return v
 }
@@ -71,7 +77,7 @@ func (v *Volume) SetRecoveryEnabled(isEnabled bool) { v.isRecoveryEnabled.Store(
 func (v *Volume) IsRecoveryEnabled() bool { return v.isRecoveryEnabled.Load() }
 
 // Keys returns the keys of the newest keyring that v has loaded.
-func (v *Volume) Keys() *seal.Keys { return v.keys.Load() }
+func (v *Volume) Keys() *seal.Keys { return v.keys.Load().Keys }
 
 // RefreshKeys loads the keys of the volume's current epoch, and returns that epoch. It first renews an exposed key.
 func (v *Volume) RefreshKeys(ctx context.Context) (epoch uint32, err error) {
@@ -99,14 +105,17 @@ func (v *Volume) LoadKeys(ctx context.Context, epoch uint32) error {
 func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 	current := v.keys.Load()
 	if v.HasOwnKeyring {
-		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of snapshot %d ends at epoch %d", epoch, v.SnapshotID, current.Epoch())
+		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of the snapshot or backup ends at epoch %d", epoch, current.Epoch())
 	}
+	sessionID := v.Client.GetLastSessionID()
 	opened, err := v.Client.OpenKeyring(ctx, v.name)
 	switch {
 	case err != nil:
 		return err
 	case format.VolumeID(opened.VolumeID()) != v.ID:
-		return errcode.New(errcode.FileDeleted, "volume %q was deleted and created again", v.name)
+		return v.newRecreatedError()
+	case !opened.HasRecord(current.lastRecord):
+		return v.newLostKeyError(current)
 	case opened.Epoch() < epoch && opened.IsKeyRenewable() && opened.IsReadOnly():
 		return errcode.New(errcode.PermissionDenied, "a device that holds the key of volume %q has lost its access, so a reader can take no lock until a writer changes the volume", v.name)
 	case opened.Epoch() < epoch && (opened.IsKeyRenewable() || opened.IsKeyRetired() && opened.NeedsPrivateEpochs() && opened.CheckAdministrator() == nil):
@@ -117,7 +126,7 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 	case opened.Epoch() < epoch:
 		return errcode.New(errcode.Corrupt, "data names key epoch %d or later, but the keyring of volume %q ends at epoch %d", epoch, v.name, opened.Epoch())
 	case opened.Epoch() > current.Epoch():
-		v.keys.CompareAndSwap(current, opened.Keys())
+		v.keys.CompareAndSwap(current, newLoadedKeys(opened, sessionID))
 	}
 	v.isReadOnly.Store(opened.IsReadOnly())
 	return nil
