@@ -3,7 +3,9 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,5 +106,55 @@ func TestUnknownAndDuplicateFieldsAreRefused(t *testing.T) {
 			require.ErrorIs(t, err, errcode.InvalidArgument)
 			require.ErrorContains(t, err, expected)
 		}
+	})
+}
+
+func TestHandlersThatReserveThemselvesStayWithinTheLimits(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		const deviceCount, callsPerDevice, pageBytes = 40, 10, 5 << 20
+		method, request := rpc.NewMethod[wire.ListDirectoryRequest, wire.Empty](4, "List", rpc.RoleMeta, rpc.RoleClient), &wire.ListDirectoryRequest{}
+		page := &wire.SealedBlock{Data: make([]byte, pageBytes)}
+		var waitingCount, buildingCount, retainingCount, answerCount atomic.Int64
+		firstRoundEnded, built, secondRoundEnded := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		await := func(count *atomic.Int64, event chan struct{}) {
+			count.Add(1)
+			<-event
+			count.Add(-1)
+		}
+		method.HandleWithMemory(f.server, func(_ context.Context, _ rpc.Peer, _ *wire.ListDirectoryRequest, memory rpc.ResponseMemory) (*wire.Empty, error) {
+			await(&waitingCount, firstRoundEnded)
+			if err := memory.Reserve(); err != nil {
+				return nil, err
+			}
+			await(&buildingCount, built)
+			if err := memory.Retain(page, 0, 0); err != nil {
+				return nil, err
+			}
+			await(&retainingCount, secondRoundEnded)
+			return &wire.Empty{}, nil
+		})
+		for index := range deviceCount {
+			name := fmt.Sprint("device", index)
+			device := f.connect(t, name, rpc.Peer{Role: rpc.RoleClient, Name: name})
+			for range callsPerDevice {
+				method.Start(device.pool, f.address, request, 0, func(_ *wire.Empty, err error) {
+					if err == nil || errors.Is(err, errcode.Overloaded) {
+						answerCount.Add(1)
+					}
+				})
+			}
+		}
+		synctest.Wait()
+		require.EqualValues(t, deviceCount*callsPerDevice, waitingCount.Load())
+		close(firstRoundEnded)
+		synctest.Wait()
+		require.Equal(t, 512<<20/request.EstimateResponseMemory(), buildingCount.Load())
+		close(built)
+		synctest.Wait()
+		require.Greater(t, retainingCount.Load()*pageBytes, int64(768<<20))
+		require.LessOrEqual(t, retainingCount.Load()*pageBytes, int64(1<<30))
+		close(secondRoundEnded)
+		synctest.Wait()
+		require.EqualValues(t, deviceCount*callsPerDevice, answerCount.Load())
 	})
 }

@@ -24,7 +24,7 @@
 //   - Sending never blocks. A frame is queued, or the call fails with Overloaded.
 //   - Sizes, roles and in-flight limits are checked on the header, before the payload is allocated.
 //     The elements of a client's request are counted before it is decoded, and the memory of a large
-//     response is reserved before its handler runs.
+//     response is reserved before it is built.
 //   - The connections of one identity share one account, which cannot exhaust a limit of the server.
 //   - The frames of one turn of an executor share a write, but those of a lone call never wait.
 //   - A request is sent at most once; retrying is the caller's job. Overloaded means that it was not

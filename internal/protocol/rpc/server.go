@@ -64,6 +64,8 @@ type handler struct {
 	counters   methodCounters
 	// isBorrowing is set if dispatch releases serverCall.payloadBuffer.
 	isBorrowing bool
+	// defersReservation is set if dispatch reserves the memory of the response itself.
+	defersReservation bool
 }
 
 // NewServer returns a Server without handlers. A nil logger discards. The caller closes executors after the Server. Without

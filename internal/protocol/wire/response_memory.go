@@ -18,15 +18,22 @@ const (
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (r *LookupRequest) EstimateResponseMemory() int64 {
-	var blockCount int64
+	return r.countBlocks()*entryMemory + r.EstimateRelayMemory()
+}
+
+// EstimateRelayMemory returns the most bytes that the relay adds to the response.
+func (r *LookupRequest) EstimateRelayMemory() int64 {
+	if r.Relay != RelayMode_RELAY_BLOCKS {
+		return 0
+	}
+	return min(r.countBlocks()+1, format.MaxRelayBlocks) * format.SealedBlockSize
+}
+
+func (r *LookupRequest) countBlocks() (blockCount int64) {
 	for _, blocks := range r.Ranges {
 		blockCount += int64(blocks.BlockCount)
 	}
-	size := blockCount * entryMemory
-	if r.Relay != RelayMode_RELAY_NONE {
-		size += min(blockCount+1, format.MaxRelayBlocks) * format.SealedBlockSize
-	}
-	return size
+	return blockCount
 }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
@@ -62,13 +69,9 @@ func (r *ReadLocksRequest) EstimateResponseMemory() int64 {
 	return lockTableMemory
 }
 
-// EstimateResponseMemory implements rpc.ResponseEstimator. Only an acquisition can be refused with the table.
-func (r *UpdateLocksRequest) EstimateResponseMemory() int64 {
-	if r.Release {
-		return 0
-	}
-	return lockTableMemory
-}
+// EstimateResponseMemory implements rpc.ResponseEstimator. A shard bounds the tables that one entry of its log returns, and
+// sends them before it applies the next.
+func (*UpdateLocksRequest) EstimateResponseMemory() int64 { return 0 }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListDirectoryRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
@@ -56,10 +57,18 @@ func (q *readQueue) finishBatch(batch *readBatch, err error) {
 // on leaders and followers, and returns Unavailable if it cannot get such a state within seconds. A
 // server without a replica returns NotLeader.
 func (g *Group) Read(ctx context.Context, read func(kv.Reader) error) error {
+	return g.ReadResponse(ctx, rpc.ResponseMemory{}, read)
+}
+
+// ReadResponse is Read for a function that builds a large response. It reserves memory after the wait for the quorum.
+func (g *Group) ReadResponse(ctx context.Context, memory rpc.ResponseMemory, read func(kv.Reader) error) error {
 	results := make(chan error, 1)
 	g.StartRead(func(err error) { results <- err })
 	select {
 	case err := <-results:
+		if err == nil {
+			err = memory.Reserve()
+		}
 		if err != nil {
 			return err
 		}

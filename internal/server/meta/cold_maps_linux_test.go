@@ -113,7 +113,7 @@ func (s *coldSession) overwriteBlock(file format.FileID, block uint64) {
 
 func (s *coldSession) lookUpBlock(file format.FileID, block uint64) {
 	request := &wire.LookupRequest{Volume: testVolume, File: file[:], Ranges: []*wire.BlockRange{{FirstBlock: block, BlockCount: 1}}, AllowStale: true}
-	s.startLookup(request, s, func(response *wire.LookupResponse, err error) {
+	s.startLookup(request, s, rpc.ResponseMemory{}, func(response *wire.LookupResponse, err error) {
 		if len(response.GetExtents()) != 1 {
 			s.Errorf("lookup: response %v, error %v", response, err)
 		}

@@ -36,7 +36,7 @@ func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksReq
 		response, err := convertResult[wire.UpdateLocksResponse](result, err)
 		if response.GetStored() {
 			target.lockReservations.Release(key, sessionID)
-			target.lockWatchers.Notify(key.Encode())
+			target.lockWaiters.RecordChange(key, sessionID, request.Release, len(request.SealedLocks) > 0)
 		}
 		reply(response, err)
 	}
@@ -103,7 +103,7 @@ func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRe
 	return ended
 }
 
-func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest) (table *wire.LockTable, err error) {
+func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.ReadLocksRequest, memory rpc.ResponseMemory) (table *wire.LockTable, err error) {
 	key, err := content.NewFileKey(request.Volume, request.File)
 	if err != nil {
 		return nil, err
@@ -112,43 +112,40 @@ func (s *Server) handleReadLocks(ctx context.Context, _ rpc.Peer, request *wire.
 	if request.WaitSession != 0 {
 		return &wire.LockTable{}, target.waitForLockChange(ctx, key, request)
 	}
-	err = target.group.Read(ctx, func(reader kv.Reader) (err error) {
+	err = target.group.ReadResponse(ctx, memory, func(reader kv.Reader) (err error) {
 		table, err = lock.GetTable(reader, file)
 		return err
 	})
 	return table, err
 }
 
-// waitForLockChange returns once the record that request names has changed, or after maxLockWait.
+// waitForLockChange returns once the record that request names has changed and it is the request's turn, or after maxLockWait.
 func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, request *wire.ReadLocksRequest) error {
+	// Only the leader knows the order of the waiters, and is notified of changes.
+	if err := s.group.AwaitLeader(ctx); err != nil {
+		return err
+	}
 	s.lockReservations.Release(key, request.WaiterSession)
-	file := key.Encode()
-	var isUnchanged bool
-	checkRecord := func(reader kv.Reader) error {
-		isUnchanged = lock.HasRecord(reader, file, request.WaitSession, request.WaitSequence)
+	waiter := s.lockWaiters.Add(key, request)
+	defer s.lockWaiters.Remove(waiter)
+	err := s.group.Read(ctx, func(reader kv.Reader) error {
+		if !lock.HasRecord(reader, key.Encode(), request.WaitSession, request.WaitSequence) {
+			s.lockWaiters.MarkChanged(waiter)
+		}
 		return nil
+	})
+	if err != nil {
+		return err
 	}
-	changed, stop := s.lockWatchers.Watch(file)
-	defer stop()
-	err := s.group.Read(ctx, checkRecord)
-
-	ctx, cancel := context.WithTimeout(ctx, maxLockWait)
-	defer cancel()
-	for err == nil && ctx.Err() == nil && isUnchanged {
-		// Only the leader is notified of changes.
-		if err := s.group.CheckLeader(); err != nil {
-			return err
+	select {
+	case shouldReserve := <-waiter.Woken:
+		if shouldReserve && ctx.Err() == nil {
+			s.lockReservations.TryReserve(key, request.WaiterSession, request.RoundTripUs)
 		}
-		select {
-		case <-changed:
-			err = s.group.ReadLocal(checkRecord)
-		case <-ctx.Done():
-		}
+	case <-time.After(maxLockWait):
+	case <-ctx.Done():
 	}
-	if err == nil && !isUnchanged && request.Reserve {
-		s.lockReservations.TryReserve(key, request.WaiterSession, request.RoundTripUs)
-	}
-	return err
+	return nil
 }
 
 // dropLocks deletes the lock records of an expired session, and reports whether none is left. A lock
@@ -167,8 +164,12 @@ func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, er
 		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
 			return false, err
 		}
-		for _, file := range files {
-			l.lockWatchers.Notify(file)
+		keys, err := content.ParseFileKeys(files)
+		if err != nil {
+			return false, err
+		}
+		for _, key := range keys {
+			l.lockWaiters.RecordChange(key, id, true, false)
 		}
 	}
 }

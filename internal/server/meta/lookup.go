@@ -16,19 +16,23 @@ import (
 const maxInlineLookupPages = 64
 
 // handleLookup needs a task only for records that are not in memory, for blocks, and in a recovered shard.
-func (s *Server) handleLookup(call rpc.Call[wire.LookupResponse], request *wire.LookupRequest) {
+func (s *Server) handleLookup(call rpc.Call[wire.LookupResponse], request *wire.LookupRequest, memory rpc.ResponseMemory) {
 	target, err := s.parseFileShard(request.Volume, request.File)
 	if err != nil {
 		call.Reply(nil, err)
 		return
 	}
-	target.startLookup(request, call, func(current *wire.LookupResponse, err error) {
+	target.startLookup(request, call, memory, func(current *wire.LookupResponse, err error) {
 		switch {
 		case err != nil:
 			call.Reply(nil, err)
 		case request.Relay != wire.RelayMode_RELAY_BLOCKS && target.getRecoveryNumber() == 0:
 			call.Reply(s.addBlocks(s.lifetime, request, current, false), nil)
 		default:
+			if err := memory.Retain(current, len(current.Extents), request.EstimateRelayMemory()); err != nil {
+				call.Reply(nil, err)
+				return
+			}
 			call.RunOnWorker(func(ctx context.Context) (*wire.LookupResponse, error) {
 				if request.Snapshot == 0 && !request.AllowIncomplete {
 					if err := s.checkRecoveredFile(ctx, target, request.Volume, request.File); err != nil {
@@ -52,6 +56,7 @@ type pendingLookup struct {
 	shard   *shard
 	request *wire.LookupRequest
 	runner  stepRunner
+	memory  rpc.ResponseMemory
 	done    func(*wire.LookupResponse, error)
 	// isCurrent is set once the local state includes every commit that preceded the request.
 	isCurrent bool
@@ -59,8 +64,8 @@ type pendingLookup struct {
 }
 
 // startLookup does not block, and neither may done.
-func (s *shard) startLookup(request *wire.LookupRequest, runner stepRunner, done func(*wire.LookupResponse, error)) {
-	if l := (&pendingLookup{shard: s, request: request, runner: runner, done: done}); request.AllowStale {
+func (s *shard) startLookup(request *wire.LookupRequest, runner stepRunner, memory rpc.ResponseMemory, done func(*wire.LookupResponse, error)) {
+	if l := (&pendingLookup{shard: s, request: request, runner: runner, memory: memory, done: done}); request.AllowStale {
 		l.readLocally()
 	} else {
 		s.group.StartRead(l.handleReadIndex)
@@ -83,6 +88,10 @@ func (l *pendingLookup) readLocally() {
 		}
 	}
 	l.runner.RunTask(func() {
+		if err := l.memory.Reserve(); err != nil {
+			l.done(nil, err)
+			return
+		}
 		l.shard.group.Prefetch(func(reader kv.Reader) { l.shard.PrefetchLookup(reader, l.request) })
 		l.finish(l.shard.group.ReadLocal(l.readMap))
 	})
@@ -96,6 +105,7 @@ func (l *pendingLookup) readMap(reader kv.Reader) (err error) {
 // finish takes an error as final only if the state is current: a stale one can predate the file.
 func (l *pendingLookup) finish(err error) {
 	if err != nil && !l.isCurrent {
+		l.memory.Release()
 		l.shard.group.StartRead(l.handleReadIndex)
 		return
 	}

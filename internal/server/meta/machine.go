@@ -76,6 +76,7 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 	batch := &memory.batch
 	batch.Reset(m.Shard, tx, entry.Time)
 	batch.RecoveryNumber, batch.OmitsCommitResponses = entry.GetRecoveryNumber(), entry.DiscardsResults
+	var lockResults lock.ResultBudget
 	for i, command := range commands {
 		switch {
 		case len(command) == 0:
@@ -84,6 +85,10 @@ func (m shardMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]by
 			results[i] = namespace.Apply(tx, entry, command)
 		case commandKind(command[0]) == kindCommit:
 			results[i] = applyDecoded(memory.resetRequest(), command[1:], batch.Commit)
+		case commandKind(command[0]) == kindUpdateLocks:
+			results[i] = applyRequest(command[1:], func(request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
+				return lockResults.Admit(lock.Update(tx, batch, request))
+			})
 		default:
 			results[i] = applyCommand(tx, entry, batch, commandKind(command[0]), command[1:])
 		}
@@ -193,10 +198,6 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.Sweep)
 	case kindTrimFeed:
 		return applyMessage(payload, batch.TrimFeed)
-	case kindUpdateLocks:
-		return applyRequest(payload, func(request *wire.UpdateLocksRequest) (*wire.UpdateLocksResponse, error) {
-			return lock.Update(tx, batch, request)
-		})
 	case kindDropLocks:
 		return applyMessage(payload, func(command *wire.DropLocksCommand) error { return lock.Drop(tx, batch, command) })
 	default:

@@ -24,7 +24,7 @@ type shard struct {
 	leases *readlease.Keeper
 
 	feedCache        *content.FeedCache
-	lockWatchers     lock.Watchers
+	lockWaiters      lock.WaitQueues
 	lockReservations reservation.Table[content.FileKey]
 	// commitReservations delays new freezes of the files whose direct commits a freeze has refused.
 	commitReservations reservation.Table[content.FileKey]

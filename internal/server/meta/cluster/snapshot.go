@@ -265,7 +265,7 @@ func (s *service) handleDeleteSnapshot(ctx context.Context, origin *rpc.Mutation
 	return &wire.Empty{}, s.proposeRetentionCommand(ctx, origin, peer, reference.Volume, &reference.DeviceProof, command)
 }
 
-func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *wire.ListSnapshotsRequest) (*wire.ListSnapshotsResponse, error) {
+func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *wire.ListSnapshotsRequest, memory rpc.ResponseMemory) (*wire.ListSnapshotsResponse, error) {
 	response := &wire.ListSnapshotsResponse{}
 	if request.Name == "" {
 		var err error
@@ -275,7 +275,7 @@ func (s *service) handleListSnapshots(ctx context.Context, _ rpc.Peer, request *
 	} else if len(request.Name) > MaxNameSize {
 		return nil, errcode.New(errcode.NameTooLong, "snapshot name has %d bytes, limit %d", len(request.Name), MaxNameSize)
 	}
-	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+	return response, s.group.ReadResponse(ctx, memory, func(reader kv.Reader) error {
 		if _, err := loadVolume(reader, request.Volume); err != nil {
 			return err
 		}

@@ -228,11 +228,11 @@ func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, 
 
 // handleGetVolume does not tell a device whether a volume exists unless it is a member. Any device gets a group's
 // records, because it may have to wrap a volume's key to that group.
-func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest) (volume *wire.Volume, err error) {
+func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest, memory rpc.ResponseMemory) (volume *wire.Volume, err error) {
 	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
 		return nil, err
 	}
-	err = s.group.Read(ctx, func(reader kv.Reader) (err error) {
+	err = s.group.ReadResponse(ctx, memory, func(reader kv.Reader) (err error) {
 		if request.Snapshot != 0 {
 			volume, err = getSnapshotKeyring(reader, peer, request)
 			return err
@@ -285,7 +285,7 @@ func addKeyringPage(reader kv.Reader, volume *wire.Volume, request *wire.GetVolu
 	return nil
 }
 
-func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest) (*wire.ListVolumesResponse, error) {
+func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request *wire.ListVolumesRequest, memory rpc.ResponseMemory) (*wire.ListVolumesResponse, error) {
 	if len(request.After) > MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "after has %d bytes, limit %d", len(request.After), MaxNameSize)
 	}
@@ -299,7 +299,7 @@ func (s *service) handleListVolumes(ctx context.Context, peer rpc.Peer, request 
 	if request.OnlyGroups {
 		after = max(after, chain.GroupPrefix)
 	}
-	return response, s.group.Read(ctx, func(reader kv.Reader) error {
+	return response, s.group.ReadResponse(ctx, memory, func(reader kv.Reader) error {
 		addVolume := func(name string) bool {
 			if isGroup := chain.IsGroupName(name); isGroup && !request.IncludeGroups && !request.OnlyGroups || !isGroup && request.OnlyGroups {
 				return isGroup

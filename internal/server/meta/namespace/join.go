@@ -45,21 +45,25 @@ func findLastFile(views []*wire.InodeView) *wire.InodeView {
 // that was then renamed into place. To overlap the two quorum rounds, runQuery predicts the inode
 // from the local replica. If the linearizable read finds that inode unchanged, it had its value
 // before the read of the state began.
-func (s *service) runQuery(ctx context.Context, version treeVersion, omitState bool, query treeQuery) ([]*wire.InodeView, error) {
+func (s *service) runQuery(ctx context.Context, memory rpc.ResponseMemory, version treeVersion, omitState bool, query treeQuery) ([]*wire.InodeView, error) {
 	group := s.node.Group(s.getVolumeShard(version.volume))
-	var predictedViews, views []*wire.InodeView
+	var views []*wire.InodeView
 	if omitState {
-		err := group.Read(ctx, query.bindResult(version, &views))
+		err := group.ReadResponse(ctx, memory, query.bindResult(version, &views))
 		return views, err
 	}
 
-	_ = group.ReadLocal(query.bindResult(version, &predictedViews)) // A failure only loses the prediction.
-	predicted := findLastFile(predictedViews)
+	predicted, err := predictFile(group, memory, version, query)
+	if err != nil {
+		return nil, err
+	}
 	var prefetch errgroup.Group
 	if predicted != nil {
 		prefetch.Go(func() error { return s.readStates(ctx, version, []*wire.InodeView{predicted}) })
 	}
-	err := group.Read(ctx, query.bindResult(version, &views))
+	if err = group.ReadResponse(ctx, memory, query.bindResult(version, &views)); err == nil {
+		err = retainViews(memory, views)
+	}
 	prefetchErr := prefetch.Wait()
 	actual := findLastFile(views)
 	if err != nil || actual == nil {
@@ -73,6 +77,26 @@ func (s *service) runQuery(ctx context.Context, version treeVersion, omitState b
 		return nil, err
 	}
 	return views, s.checkNotReclaimed(ctx, version, actual)
+}
+
+// predictFile returns the regular file that query finds in the local replica, or nil. The memory of a call covers the result.
+func predictFile(group *consensus.Group, memory rpc.ResponseMemory, version treeVersion, query treeQuery) (*wire.InodeView, error) {
+	if err := memory.Reserve(); err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	var views []*wire.InodeView
+	_ = group.ReadLocal(query.bindResult(version, &views)) // A failure only loses the prediction.
+	if file := findLastFile(views); file != nil {
+		return &wire.InodeView{File: file.File, Inode: file.Inode}, nil
+	}
+	return nil, nil
+}
+
+// retainViews replaces the reservation by the real size of views, before a wait for their states.
+func retainViews(memory rpc.ResponseMemory, views []*wire.InodeView) error {
+	const elementsPerView = 4 // The view, its inode, attributes and state.
+	return memory.Retain(&wire.FileStates{Views: views}, elementsPerView*len(views), 0)
 }
 
 // joinStates linearizably reads the states of the regular files among views, all shards in parallel.

@@ -15,11 +15,11 @@ import (
 // snapshotPageSize is lower because each key of a snapshot costs up to three seeks, during which the shard applies nothing.
 const snapshotPageSize = 128
 
-func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetInodeRequest) (*wire.InodeView, error) {
+func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetInodeRequest, memory rpc.ResponseMemory) (*wire.InodeView, error) {
 	if err := cmp.Or(validateVolume(request.Volume), validateID(request.File)); err != nil {
 		return nil, err
 	}
-	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+	views, err := s.runQuery(ctx, memory, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
 		inode, err := t.getUsableInode(format.FileID(request.File), request.AllowTrashed)
 		if err != nil {
 			return nil, err
@@ -37,12 +37,12 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 	return views[0], nil
 }
 
-func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.ResolveNamesRequest) (*wire.ResolveNamesResponse, error) {
+func (s *service) resolveNames(ctx context.Context, _ rpc.Peer, request *wire.ResolveNamesRequest, memory rpc.ResponseMemory) (*wire.ResolveNamesResponse, error) {
 	if err := cmp.Or(validateVolume(request.Volume), validateSteps(request.Steps)); err != nil {
 		return nil, err
 	}
 	var directory *wire.Inode
-	views, err := s.runQuery(ctx, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
+	views, err := s.runQuery(ctx, memory, treeVersion{request.Volume, request.Snapshot}, request.OmitState, func(t treeReader) ([]*wire.InodeView, error) {
 		if request.IncludeDirectory {
 			directory = t.findInode(format.FileID(request.Steps[0].Parent))
 		}
@@ -69,7 +69,7 @@ func (t treeReader) followSteps(steps []*wire.EntryKey) (views []*wire.InodeView
 	return views, nil
 }
 
-func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.ListDirectoryRequest) (*wire.ListDirectoryResponse, error) {
+func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.ListDirectoryRequest, memory rpc.ResponseMemory) (*wire.ListDirectoryResponse, error) {
 	err := cmp.Or(validateVolume(request.Volume), validateID(request.Directory), validateSize("page token", request.PageToken, 0, wire.NameHashSize))
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 	if request.Snapshot != 0 {
 		keyLimit = snapshotPageSize
 	}
-	err = group.Read(ctx, version.bindReader(func(t treeReader) (err error) {
+	err = group.ReadResponse(ctx, memory, version.bindReader(func(t treeReader) (err error) {
 		page, err = t.scanEntries(format.FileID(request.Directory), request.PageToken, keyLimit)
 		return err
 	}))
@@ -95,6 +95,9 @@ func (s *service) listDirectory(ctx context.Context, _ rpc.Peer, request *wire.L
 	}
 	// An inode that is gone by now lost its entry during the listing, which may therefore omit it.
 	page.Views = slices.DeleteFunc(page.Views, func(view *wire.InodeView) bool { return view.Inode == nil })
+	if err := retainViews(memory, page.Views); err != nil {
+		return nil, err
+	}
 	if err := s.joinStates(ctx, version, page.Views...); err != nil {
 		return nil, err
 	}

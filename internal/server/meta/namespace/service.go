@@ -51,10 +51,10 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &service{Config: config, node: node, features: cluster.NewFeatureGate(node)}
-	wire.GetInode.Handle(server, s.getInode)
-	wire.ResolveNames.Handle(server, s.resolveNames)
+	wire.GetInode.HandleWithMemory(server, s.getInode)
+	wire.ResolveNames.HandleWithMemory(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
-	wire.ListDirectory.Handle(server, s.listDirectory)
+	wire.ListDirectory.HandleWithMemory(server, s.listDirectory)
 	wire.ListInodes.Handle(server, s.listInodes)
 	wire.ChangeNamespace.Handle(server, s.changeNamespace)
 	wire.ReserveInode.Handle(server, s.reserveInode)
