@@ -78,12 +78,14 @@ func newMirrorSwitchCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "switch --standby CONFIG",
 		Short: "Fence this cluster and promote its standby, without losing a change",
-		Long: `Switch takes over from a running mirror, copies every volume, stops this cluster's service, copies the rest and
-promotes the standby. If it is interrupted, run it again. Then give the clients the standby's meta_addresses.`,
+		Long: `Switch takes over from a running mirror, copies every volume, and compares the files and snapshots of both clusters.
+Unless they differ, it stops this cluster's service, copies the rest and promotes the standby. If it is
+interrupted, run it again. Then give the clients the standby's meta_addresses.`,
 		Example: "  blindfs --config primary.toml mirror switch --standby standby.toml --yes",
 		Args:    cobra.NoArgs,
 	}
 	addConfirmationFlag(command)
+	command.Flags().BoolVar(&options.AllowsDifferences, "allow-differences", false, "switch although the standby lacks snapshots, files or blocks")
 	app.runWithPair(command, &options, func(primary, standby *connection) error {
 		if err := confirmDestruction(command, "ending this cluster's service", "switch"); err != nil {
 			return err

@@ -21,13 +21,17 @@ type mirroredVolume struct {
 	LagSeconds *float64   `json:"lag_seconds"`
 	IsCopying  bool       `json:"copying"`
 	IsDeleted  bool       `json:"deleted"`
+	// HasOwnState means that a promotion gives the volume as the cluster had it before a failback.
+	HasOwnState bool `json:"own_state,omitempty"`
 }
 
 func describeMirrored(volumes []*wire.MirroredVolume, now time.Time) []mirroredVolume {
 	described := []mirroredVolume{}
 	for _, volume := range volumes {
 		row := mirroredVolume{Name: volume.Name, IsCopying: len(volume.Pending) > 0, IsDeleted: volume.IsDeleted}
-		if instant := time.Unix(0, volume.InstantNs).UTC(); volume.Checkpoint != nil {
+		if instant := time.Unix(0, volume.InstantNs).UTC(); volume.Checkpoint != nil && volume.InstantNs == 0 {
+			row.HasOwnState = true
+		} else if volume.Checkpoint != nil {
 			row.Instant, row.LagSeconds = &instant, new(float64(max(0, now.Sub(instant).Milliseconds()))/1000)
 		}
 		if !chain.IsGroupName(volume.Name) {
@@ -41,9 +45,12 @@ func printInstants(output io.Writer, volumes []mirroredVolume, absentText string
 	table := newTable(output)
 	fmt.Fprintln(table, "VOLUME\tLAG\tINSTANT")
 	for _, volume := range volumes {
-		if volume.Instant == nil {
+		switch {
+		case volume.HasOwnState:
+			fmt.Fprintf(table, "%s\t-\tits own state from before the failback\n", escapeText(volume.Name))
+		case volume.Instant == nil:
 			fmt.Fprintf(table, "%s\t-\t%s\n", escapeText(volume.Name), absentText)
-		} else {
+		default:
 			fmt.Fprintf(table, "%s\t%.1fs\t%s\n", escapeText(volume.Name), *volume.LagSeconds, volume.Instant.Format(time.RFC3339Nano))
 		}
 	}
@@ -77,10 +84,19 @@ func newMirrorStatusCommand(app *application) *cobra.Command {
 			if site.Role != wire.Site_STANDBY && site.Role != wire.Site_PROMOTING && site.VolumeCount > 0 {
 				return errcode.New(errcode.InvalidArgument, "the cluster is not a standby: its role is %s, in site epoch %d", role, site.Epoch)
 			}
-			if isJSON {
-				return printJSON(command.OutOrStdout(), map[string]any{"role": role, "site_epoch": site.Epoch, "can_promote": site.Catalog.IsConsistent(), "volumes": described})
+			status, err := callCluster(command.Context(), c, wire.GetStatus, &wire.Empty{})
+			if err != nil {
+				return err
 			}
-			return printInstants(command.OutOrStdout(), described, "no whole copy yet")
+			if isJSON {
+				return printJSON(command.OutOrStdout(), map[string]any{
+					"role": role, "site_epoch": site.Epoch, "can_promote": site.HasWholeCatalog(), "incomplete_groups": status.IncompleteGroups, "volumes": described,
+				})
+			}
+			if err := printInstants(command.OutOrStdout(), described, "no whole copy yet"); err != nil || status.IncompleteGroups == 0 {
+				return err
+			}
+			return errcode.New(errcode.DataMissing, "a promotion may lose files despite these lags: no storage server of the standby is known to have every block of %d placement groups; see 'blindfs status' there", status.IncompleteGroups)
 		},
 	}
 	command.Flags().StringVar(&standbyPath, "standby", "", "the standby's configuration `file` (default: as --config)")

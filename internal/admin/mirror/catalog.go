@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -16,9 +17,11 @@ import (
 const trimRecordCount = 256
 
 type catalog struct {
-	// lock guards cursor and copiedNumber.
+	// lock guards cursor, hasScanned and copiedNumber.
 	lock   *semaphore.Weighted
 	cursor *wire.CatalogCursor
+	// hasScanned is set from a scan until the primary knows the holds that the scan has made local.
+	hasScanned bool
 	// begunCount numbers the copies, and copiedNumber is the last one that has succeeded.
 	begunCount   atomic.Uint64
 	copiedNumber uint64
@@ -41,13 +44,22 @@ func (m *mirror) copyCatalog(ctx context.Context) error {
 			return err
 		}
 	}
-	c.copiedNumber = number
+	if c.hasScanned {
+		standby, err := GetSite(ctx, m.standby)
+		if err == nil {
+			err = m.reportStandby(ctx, standby)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.copiedNumber, c.hasScanned = number, false
 	return nil
 }
 
 func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 	c := &m.catalog
-	page, err := session.CallCluster(ctx, m.primary.Client, wire.ReadCatalog, &wire.ReadCatalogRequest{Cursor: c.cursor})
+	page, err := session.CallCluster(ctx, m.primary.Client, wire.ReadCatalog, &wire.ReadCatalogRequest{Cursor: c.cursor, IncludesDeletions: m.hasFeatureLevel4()})
 	primary, siteErr := GetSite(ctx, m.primary)
 	switch {
 	case siteErr != nil:
@@ -58,6 +70,12 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 	case err != nil || proto.Equal(page.To, c.cursor):
 		return false, err
 	}
+	if len(page.FirstScannedKey) > 0 && !c.hasScanned {
+		if err := m.copyDeletions(ctx, primary.TrimmedPosition, page.To.Position); err != nil {
+			return false, err
+		}
+		c.hasScanned = true
+	}
 	m.addVolumes(page.Volumes)
 	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_ApplyCatalog{ApplyCatalog: page}})
 	if err != nil {
@@ -67,4 +85,28 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 		_, err = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
 	}
 	return page.HasMore || !proto.Equal(page.To, c.cursor), err
+}
+
+// hasFeatureLevel4 reports whether every metadata server of both clusters is known to have that level.
+func (m *mirror) hasFeatureLevel4() bool {
+	return m.primary.HasCachedMetaFeatureLevel(format.FeatureLevel4) && m.standby.HasCachedMetaFeatureLevel(format.FeatureLevel4)
+}
+
+// copyDeletions sends the deletions of the primary's log from position through end, which a scan replaces.
+// The standby keeps every other snapshot and hold that the scan lacks.
+func (m *mirror) copyDeletions(ctx context.Context, position, end uint64) error {
+	for position < end && m.hasFeatureLevel4() {
+		request := &wire.ReadCatalogRequest{Cursor: &wire.CatalogCursor{Position: position}, IncludesDeletions: true}
+		page, err := session.CallCluster(ctx, m.primary.Client, wire.ReadCatalog, request)
+		if err != nil {
+			return err
+		}
+		if len(page.Deletions.GetIds()) > 0 {
+			if _, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_StageDeletions{StageDeletions: page.Deletions}}); err != nil {
+				return err
+			}
+		}
+		position = page.To.GetPosition()
+	}
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -25,6 +26,9 @@ const backupConcurrency = 16
 
 // keepChanges prepares a fenced former primary, m.standby, to follow its successor. It can be repeated.
 func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
+	if err := m.standby.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "a failback"); err != nil {
+		return err
+	}
 	volumes, err := ListVolumes(ctx, m.standby)
 	successors, successorsErr := indexVolumes(ctx, m.primary)
 	changed, changedErr := listChangedVolumes(ctx, m.standby)
@@ -36,27 +40,48 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 		if chain.IsGroupName(volume.Name) || successor == nil && primary.IsPlanned {
 			return nil
 		}
-		checkpoint := successor.GetCheckpoint().GetId()
-		isIndexed := format.IsHiddenSnapshot(checkpoint) && volume.Checkpoint.GetId() == checkpoint
-		request := &wire.SiteCommand_Volume{Id: volume.Id, Checkpoint: checkpoint, IsDiverged: !isIndexed || changed[volume.Id] >= checkpoint}
+		checkpoint, isBase, err := m.chooseCheckpoint(ctx, volume, successor)
+		if err != nil {
+			return fmt.Errorf("volume %q: %w", volume.Name, err)
+		}
+		isIndexed := isBase && format.IsHiddenSnapshot(checkpoint) && volume.Checkpoint.GetId() == checkpoint
+		request := &wire.SiteCommand_Volume{
+			Id: volume.Id, Checkpoint: checkpoint, SnapshotFloor: successor.GetCheckpoint().GetId(), IsDiverged: !isIndexed || changed[volume.Id] >= checkpoint,
+		}
 		// A planned promotion has lost nothing.
 		if !primary.IsPlanned {
-			if err := m.planKeeping(ctx, request, volume, successor); err != nil {
+			if err := m.planKeeping(ctx, request, volume, successor, primary.Epoch); err != nil {
 				return fmt.Errorf("keep the unmirrored changes of volume %q: %w", volume.Name, err)
 			}
 		}
+		request.NeedsSnapshot = request.NeedsSnapshot || checkpoint == 0
 		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: request}}); err != nil {
 			return fmt.Errorf("volume %q: %w", volume.Name, err)
 		}
-		if request.NeedsSnapshot {
+		if request.NeedsSnapshot && !request.IsForked {
 			m.options.Logger.Info("a snapshot of the standby keeps unmirrored changes", "volume", volume.Name, "snapshot", fmt.Sprint("unmirrored-", primary.Epoch))
 		}
 		return nil
 	})
 }
 
+// chooseCheckpoint returns the successor's checkpoint or else the former primary's own, if every shard of the former
+// primary has it, and otherwise 0. With isBase, every shard of the successor has it too.
+func (m *mirror) chooseCheckpoint(ctx context.Context, volume, successor *wire.MirroredVolume) (checkpoint uint64, isBase bool, err error) {
+	for index, id := range []uint64{successor.GetCheckpoint().GetId(), volume.Checkpoint.GetId()} {
+		isWhole, err := hasSnapshot(ctx, volume.Id, id, m.standby)
+		if isWhole && index == 0 {
+			isBase, err = hasSnapshot(ctx, volume.Id, id, m.primary)
+		}
+		if err != nil || isWhole {
+			return id, isBase, err
+		}
+	}
+	return 0, false, nil
+}
+
 // planKeeping completes request, and writes the backups that it needs.
-func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volume, volume, successor *wire.MirroredVolume) error {
+func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volume, volume, successor *wire.MirroredVolume, epoch uint32) error {
 	if volume.IsDeleted && request.IsDiverged { // The successor's catalog deletes it again, if it has that deletion.
 		undeletion := &wire.SiteCommand_Volume{Id: volume.Id, Undeletes: true}
 		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: undeletion}}); err != nil {
@@ -87,7 +112,7 @@ func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volu
 		return err
 	}
 	request.IsForked = true
-	return m.backUpVolume(ctx, volume, own, request.Checkpoint)
+	return m.backUpVolume(ctx, volume, own, min(request.Checkpoint, request.SnapshotFloor), epoch)
 }
 
 // listSnapshots returns none for a volume that is nil or deleted.
@@ -119,7 +144,8 @@ func (m *mirror) sharesKeyring(ctx context.Context, volume, successor *wire.Mirr
 }
 
 // backUpVolume writes backups, which have their own keyrings, of a volume and its snapshots after checkpoint.
-func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, snapshots []*wire.SnapshotInfo, checkpoint uint64) error {
+// Only a repetition of the same failback, whose site epoch is given, writes to the same paths.
+func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, snapshots []*wire.SnapshotInfo, checkpoint uint64, epoch uint32) error {
 	if m.options.BackupDirectory == "" {
 		return errcode.New(errcode.InvalidArgument, "the primary lacks the volume or its newest key, so no snapshot can keep them; pass --backup-dir, which then gets a backup")
 	}
@@ -127,8 +153,11 @@ func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, 
 		if snapshot.Id != 0 && snapshot.Id <= checkpoint {
 			continue
 		}
-		path := filepath.Join(m.options.BackupDirectory, fmt.Sprintf("%016x-%d-%d.backup", volume.Id, checkpoint, snapshot.Id))
-		if err := m.writeBackup(ctx, backup.Source{VolumeName: volume.Name, SnapshotName: snapshot.Name}, path); err != nil {
+		clusterID := m.standby.Meta().GetCachedCluster().Placement.GetClusterId()
+		path := filepath.Join(m.options.BackupDirectory, fmt.Sprintf("%016x-%016x-%d-%d.backup", volume.Id, clusterID, epoch, snapshot.Id))
+		if err := m.writeBackup(ctx, backup.Source{VolumeName: volume.Name, SnapshotName: snapshot.Name}, path); retry.IsTransient(err) {
+			return fmt.Errorf("write %s: %w", path, err)
+		} else if err != nil {
 			return errcode.New(errcode.InvalidArgument, "write %s: %v", path, err)
 		}
 		m.options.Logger.Info("a backup keeps unmirrored changes", "volume", volume.Name, "snapshot", snapshot.Name, "path", path)

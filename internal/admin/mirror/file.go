@@ -50,7 +50,7 @@ func newLimits(bytesPerSecond int64) *limits {
 type fileCopy struct {
 	*round
 	file format.FileID
-	// state is that in the snapshot.
+	// state is that in the snapshot, or nil if that lacks the contents.
 	state           *wire.FileState
 	mayRepeatWrites bool
 }
@@ -80,8 +80,9 @@ func (f *fileCopy) readMaps(ctx context.Context, blocks *wire.BlockRange) (sourc
 	return source, copied, cmp.Or(lookups.Wait(), err)
 }
 
-func (r *round) copyFile(ctx context.Context, file format.FileID, mayRepeatWrites bool) error {
-	f := &fileCopy{round: r, file: file, mayRepeatWrites: mayRepeatWrites}
+// copyFile also sets record.IsIncomplete.
+func (r *round) copyFile(ctx context.Context, record *wire.TreeRecord) error {
+	f := &fileCopy{round: r, file: format.FileID(record.Key.File), mayRepeatWrites: r.mayRepeatWrites || record.WasUnlinked}
 	if shard, count := f.getShard(r.standby), r.standby.Meta().GetCachedCluster().CountShards(); shard > count {
 		return errcode.New(errcode.InvalidArgument, "the file belongs to shard %d, but the standby has %d shards; run 'blindfs cluster resize --shards N' there with the primary's count", shard, count)
 	}
@@ -103,7 +104,20 @@ func (r *round) copyFile(ctx context.Context, file format.FileID, mayRepeatWrite
 		return nil
 	})
 	r.limits.files.Release(1)
-	return cmp.Or(imports.Wait(), err)
+	if err := cmp.Or(imports.Wait(), err); err != nil {
+		return err
+	}
+	if record.IsIncomplete = lacksContents(f.state, record.Inode.MinContents); record.IsIncomplete {
+		r.logger.Error("force-rejoin has lost commits of a file, which the standby also gets as damaged; run 'blindfs fsck'", "file", f.file)
+	}
+	return nil
+}
+
+// lacksContents reports whether a file's state is nil, or older than the minimum in its inode.
+func lacksContents(state *wire.FileState, minimum *wire.ContentsVersion) bool {
+	generation := state.GetGeneration() - state.GetResealCount()
+	return state == nil || generation < minimum.GetGeneration() ||
+		generation == minimum.GetGeneration() && state.StoredBlockCount < minimum.GetRestoredBlockCount()
 }
 
 // waitForPacer leaves the caller's unit of limits.files to other rounds meanwhile.
@@ -123,6 +137,11 @@ func (f *fileCopy) visitDifferences(ctx context.Context, visit func(*wire.Import
 	for first, count := uint64(0), uint64(format.FragmentBlocks); first == 0 || first < f.state.BlockCount; count = lookupBlocks {
 		end := min(first+count, format.MaxBlockCount)
 		source, copied, err := f.readMaps(ctx, &wire.BlockRange{FirstBlock: first, BlockCount: uint32(end - first)})
+		if first == 0 && errors.Is(err, errcode.FileDeleted) { // A recovery has lost all contents, unless the snapshot is gone.
+			if isWhole, probeErr := hasSnapshot(ctx, f.target.Volume, f.snapshot, f.source); isWhole || probeErr != nil {
+				return probeErr
+			}
+		}
 		if err != nil {
 			return err
 		}

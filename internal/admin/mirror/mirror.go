@@ -45,7 +45,9 @@ type Options struct {
 	BytesPerSecond int64
 	// BackupDirectory gets, at a failback, the unmirrored states that no snapshot can keep.
 	BackupDirectory string
-	Logger          *slog.Logger
+	// AllowsDifferences makes a switch log what the standby lacks, and go on.
+	AllowsDifferences bool
+	Logger            *slog.Logger
 }
 
 type mirror struct {

@@ -1,9 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -47,13 +48,14 @@ func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site
 			return err
 		}
 		sessionID, err := standby.GetSessionID(ctx)
+		var begun *wire.SiteResponse
 		if err == nil {
-			_, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: isPlanned}})
+			begun, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: isPlanned}})
 		}
 		if err == nil {
 			volumes, err = ListVolumes(ctx, standby)
 		}
-		if err == nil {
+		if err == nil && !begun.Site.HasOwnCatalog { // Otherwise no round has begun, and the files are whole.
 			err = rollBackRounds(ctx, standby, sessionID, volumes)
 		}
 		if err == nil {
@@ -73,7 +75,7 @@ func rollBackRounds(ctx context.Context, standby *client.Client, sessionID uint6
 			return nil
 		}
 		r := &round{
-			source: standby, standby: standby, limits: limits, base: checkpoint, snapshot: checkpoint,
+			source: standby, standby: standby, limits: limits, logger: slog.New(slog.DiscardHandler), base: checkpoint, snapshot: checkpoint,
 			target: &wire.ImportTarget{Volume: volume.Id, Session: sessionID}, mayRepeatWrites: true,
 		}
 		if err := r.replaceOwnChanges(ctx, volume.IsForked); err != nil {
@@ -96,15 +98,29 @@ func PromoteFenced(ctx context.Context, fenced *client.Client) error {
 	return err
 }
 
-// Switch fences primary, copies all that standby lacks of every volume, and promotes that. It takes over from a running mirror.
+// Switch compares the clusters, fences primary, copies all that standby lacks of every volume, and promotes that. It takes over from a running mirror.
 // It returns the time for which neither cluster took changes. After a failure, another call continues.
 func Switch(ctx context.Context, primary, standby *client.Client, options Options) (downtime time.Duration, err error) {
 	options.Volumes = nil
 	m := newMirror(primary, standby, options)
 	var fenceTime time.Time
+	var isVerified bool
 	err = retryStep(ctx, func() error {
+		if site, err := m.findBegunSwitch(ctx); site != nil || err != nil {
+			m.site, fenceTime = site, cmp.Or(fenceTime, time.Now())
+			return err
+		}
 		if err := m.attach(ctx, true); err != nil {
 			return err
+		}
+		if _, err := m.catchUp(ctx); err != nil {
+			return err
+		}
+		if !isVerified {
+			if err := m.verifyStandby(ctx); err != nil {
+				return err
+			}
+			isVerified = true
 		}
 		// The second pass copies only what has changed during the first.
 		for range 2 {
@@ -121,18 +137,38 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		}
 		return err
 	})
-	if errors.Is(err, ErrPromoted) && errors.Unwrap(err) == nil {
-		if site, siteErr := GetSite(ctx, standby); siteErr == nil && site.Role == wire.Site_PROMOTING {
-			return 0, errcode.New(errcode.InvalidArgument, "the promotion of the standby has begun; finish it with 'blindfs mirror promote'")
-		}
-	}
-	if err == nil {
-		_, err = promoteStandby(ctx, standby, m.site, true)
-	}
 	if err != nil {
 		return 0, err
 	}
+	epoch := m.site.Epoch
+	if m.site.Role != wire.Site_PRIMARY {
+		epoch = m.site.GetNextEpoch()
+		if _, err := promoteStandby(ctx, standby, m.site, true); err != nil {
+			return 0, err
+		}
+	}
 	downtime = time.Since(fenceTime)
-	_, _ = fenceSite(ctx, primary, m.site.GetNextEpoch()) // It is fenced already, and the next mirror repeats this.
+	_, _ = fenceSite(ctx, primary, epoch) // It is fenced already, and the next mirror repeats this.
 	return downtime, nil
+}
+
+// findBegunSwitch returns the site of the standby if an earlier switch from the primary has begun or finished its promotion, and otherwise nil.
+func (m *mirror) findBegunSwitch(ctx context.Context) (*wire.Site, error) {
+	primary, err := GetSite(ctx, m.primary)
+	if err != nil {
+		return nil, fmt.Errorf("primary: %w", err)
+	}
+	standby, err := GetSite(ctx, m.standby)
+	if err != nil {
+		return nil, fmt.Errorf("standby: %w", err)
+	}
+	epoch := primary.Epoch
+	if primary.IsPlanned { // It has not learned of the promotion.
+		epoch++
+	}
+	isPromoted := standby.Role == wire.Site_PROMOTING || standby.Role == wire.Site_PRIMARY
+	if primary.Role != wire.Site_FENCED || !isPromoted || !standby.IsPlanned || standby.PeerId != primary.ClusterId || standby.Epoch != epoch {
+		return nil, nil
+	}
+	return standby, nil
 }

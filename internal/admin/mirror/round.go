@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +52,9 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		}
 		startTime, wasResumed := time.Now(), m.recordRound(v, v.checkpoint, true)
 		if err := m.runRound(ctx, v, snapshot, pace, hasBase, wasResumed); err != nil {
+			if errors.Is(err, errcode.NoSpace) || errcode.IsDamage(err) { // A later snapshot may lack the file.
+				m.abandonPending(ctx, prepared.Volume, request)
+			}
 			return fmt.Errorf("copy snapshot %d: %w", snapshot.Id, err)
 		}
 		m.recordRound(v, snapshot.Id, false)
@@ -62,6 +68,12 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		return errcode.New(errcode.Unavailable, "the primary has returned no snapshot")
 	}
 	return nil
+}
+
+// abandonPending makes the next attempt take a new hidden snapshot, and list the members' snapshots again.
+func (m *mirror) abandonPending(ctx context.Context, prepared *wire.MirroredVolume, request *wire.SiteCommand_Volume) {
+	release := &wire.SiteCommand_Volume{Id: request.Id, Checkpoint: request.Checkpoint, SnapshotFloor: prepared.Pending[len(prepared.Pending)-1].Id}
+	_, _ = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: release}}) // The next failure repeats it.
 }
 
 // recordRound returns the previous value of isResumed.
@@ -81,6 +93,12 @@ func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.Snapsho
 		return err
 	}
 	r := &round{source: m.primary, standby: m.standby, limits: m.limits, pacer: pace, snapshot: snapshot.Id, target: &wire.ImportTarget{Volume: v.id, Snapshot: snapshot.Id, Session: m.session}}
+	r.logger = m.options.Logger.With("volume", v.name)
+	if hasBase && begun.Volume.GetIsDiverged() {
+		if hasBase, err = hasSnapshot(ctx, v.id, v.checkpoint, m.primary, m.standby); err != nil {
+			return err
+		}
+	}
 	if hasBase {
 		r.base = v.checkpoint
 	}
@@ -98,6 +116,22 @@ func (m *mirror) runRound(ctx context.Context, v *volume, snapshot *wire.Snapsho
 		_, err = m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_CommitRound{CommitRound: request}})
 	}
 	return err
+}
+
+// hasSnapshot reports whether every shard of the clusters has a snapshot, or was added after it. A shard can lose one in a recovery.
+func hasSnapshot(ctx context.Context, volume, id uint64, clusters ...*client.Client) (bool, error) {
+	if id == 0 {
+		return false, nil
+	}
+	query := &wire.ListChangedKeysRequest{Volume: volume, BaseSnapshot: id, Snapshot: id, IsMirror: true}
+	for _, c := range clusters {
+		if err := c.VisitChangedKeys(ctx, query, func(*wire.ChangedKey) error { return nil }); errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.DataMissing) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // checkRetained also fails if the primary has had a recovery, which may have damaged the snapshot.
@@ -119,6 +153,7 @@ type round struct {
 	source, standby *client.Client
 	limits          *limits
 	pacer           *pacer
+	logger          *slog.Logger
 	// base is a snapshot that both have, or 0.
 	base, snapshot uint64
 	target         *wire.ImportTarget
@@ -126,6 +161,8 @@ type round struct {
 	mayRepeatWrites bool
 	// deletesAtOnce is that of wire.ImportRecordsRequest.
 	deletesAtOnce bool
+	// hasStaleTrash is that of any wire.ImportRecordsResponse since the last purgeStaleTrash.
+	hasStaleTrash atomic.Bool
 }
 
 // replaceOwnChanges copies the keys that the standby has changed since the base. With isForked the primary's keyring cannot
@@ -140,9 +177,8 @@ func (r *round) replaceOwnChanges(ctx context.Context, isForked bool) error {
 
 // purgeTrash erases the standby's own trash, and returns once no deleted file or snapshot of the volume references a block.
 func (r *round) purgeTrash(ctx context.Context) error {
-	shard := format.GetVolumeShard(format.VolumeID(r.target.Volume), r.standby.ShardCount())
 	for {
-		response, err := session.Call(ctx, r.standby.Client, shard, wire.ImportRecords, &wire.ImportRecordsRequest{Target: r.target, PurgesTrash: true})
+		response, err := r.importRecords(ctx, &wire.ImportRecordsRequest{PurgesTrash: true})
 		if err != nil || !response.HasTrash && !response.HasGarbage {
 			return err
 		}
@@ -156,13 +192,52 @@ func (r *round) purgeTrash(ctx context.Context) error {
 
 // copyKeys copies the keys that have changed in a cluster from the base up to its snapshot with the given ID, or 0 for its live volume.
 func (r *round) copyKeys(ctx context.Context, changed *client.Client, snapshot uint64) error {
+	if err := r.visitBatches(ctx, changed, snapshot, r.copyBatch); err != nil || !r.hasStaleTrash.Swap(false) {
+		return err
+	}
+	return r.purgeStaleTrash(ctx)
+}
+
+// purgeStaleTrash erases the standby's own trash records of the inodes that the round has linked or unlinked.
+func (r *round) purgeStaleTrash(ctx context.Context) error {
+	for id := uint64(1); id != 0; {
+		response, err := r.importRecords(ctx, &wire.ImportRecordsRequest{FirstStaleTrashId: id})
+		if err != nil {
+			return err
+		}
+		id = response.NextTrashId
+	}
+	return nil
+}
+
+func (r *round) importRecords(ctx context.Context, request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
+	request.Target, request.DeletesAtOnce, request.MarksStaleTrash = r.target, r.deletesAtOnce, r.standby.HasCachedMetaFeatureLevel(format.FeatureLevel4)
+	response, err := session.Call(ctx, r.standby.Client, format.GetVolumeShard(format.VolumeID(r.target.Volume), r.standby.ShardCount()), wire.ImportRecords, request)
+	if response.GetHasStaleTrash() {
+		r.hasStaleTrash.Store(true)
+	}
+	return response, err
+}
+
+// exportRecords returns the records of the first keys in a snapshot of c, or in its live volume for 0.
+func (r *round) exportRecords(ctx context.Context, c *client.Client, snapshot uint64, keys []*wire.ChangedKey) ([]*wire.TreeRecord, error) {
+	request := &wire.ExportRecordsRequest{Volume: r.target.Volume, Snapshot: snapshot, BaseSnapshot: r.base, Keys: keys}
+	exported, err := session.Call(ctx, c.Client, format.GetVolumeShard(format.VolumeID(r.target.Volume), c.ShardCount()), wire.ExportRecords, request)
+	if count := len(exported.GetRecords()); err == nil && (count == 0 || count > len(keys)) {
+		return nil, errcode.New(errcode.Corrupt, "the response has %d records for %d keys", count, len(keys))
+	}
+	return exported.GetRecords(), err
+}
+
+// visitBatches calls visit concurrently with the keys of copyKeys.
+func (r *round) visitBatches(ctx context.Context, changed *client.Client, snapshot uint64, visit func(context.Context, []*wire.ChangedKey) error) error {
 	batches, ctx := errgroup.WithContext(ctx)
 	batches.SetLimit(batchConcurrency)
 	var keys []*wire.ChangedKey
 	startBatch := func() {
 		batch := keys
 		keys = nil
-		batches.Go(func() error { return r.copyBatch(ctx, batch) })
+		batches.Go(func() error { return visit(ctx, batch) })
 	}
 	query := &wire.ListChangedKeysRequest{Volume: r.target.Volume, BaseSnapshot: r.base, Snapshot: snapshot, IsMirror: true}
 	err := changed.VisitChangedKeys(ctx, query, func(key *wire.ChangedKey) error {
@@ -177,33 +252,39 @@ func (r *round) copyKeys(ctx context.Context, changed *client.Client, snapshot u
 
 // copyBatch imports an inode before its contents, which no tombstone of the standby can then delete.
 func (r *round) copyBatch(ctx context.Context, keys []*wire.ChangedKey) error {
-	volume := format.VolumeID(r.target.Volume)
 	for len(keys) > 0 {
-		request := &wire.ExportRecordsRequest{Volume: r.target.Volume, Snapshot: r.snapshot, BaseSnapshot: r.base, Keys: keys}
-		exported, err := session.Call(ctx, r.source.Client, format.GetVolumeShard(volume, r.source.ShardCount()), wire.ExportRecords, request)
+		records, err := r.exportRecords(ctx, r.source, r.snapshot, keys)
+		if err == nil {
+			_, err = r.importRecords(ctx, &wire.ImportRecordsRequest{Records: records})
+		}
+		if err == nil {
+			err = visitFiles(ctx, records, r.copyFile)
+		}
 		if err != nil {
 			return err
 		}
-		if count := len(exported.Records); count == 0 || count > len(keys) {
-			return errcode.New(errcode.Corrupt, "the response has %d records for %d keys", count, len(keys))
-		}
-		imported := &wire.ImportRecordsRequest{Target: r.target, Records: exported.Records, DeletesAtOnce: r.deletesAtOnce}
-		if _, err := session.Call(ctx, r.standby.Client, format.GetVolumeShard(volume, r.standby.ShardCount()), wire.ImportRecords, imported); err != nil {
-			return err
-		}
-		err = session.RunWithConcurrency(ctx, wire.MaxTreeRecords, exported.Records, func(ctx context.Context, record *wire.TreeRecord) error {
-			if record.Inode.GetType() != wire.Inode_FILE {
-				return nil
+		keys = keys[len(records):]
+		if incomplete := slices.DeleteFunc(records, func(record *wire.TreeRecord) bool { return !record.IsIncomplete }); len(incomplete) > 0 {
+			if err := r.standby.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "the copy of a file with lost commits"); err != nil {
+				return err
 			}
-			if err := r.copyFile(ctx, format.FileID(record.Key.File), r.mayRepeatWrites || record.WasUnlinked); err != nil {
-				return fmt.Errorf("file %x: %w", record.Key.File, err)
+			if _, err := r.importRecords(ctx, &wire.ImportRecordsRequest{Records: incomplete}); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
-		keys = keys[len(exported.Records):]
 	}
 	return nil
+}
+
+// visitFiles calls visit concurrently for each record of a regular file.
+func visitFiles(ctx context.Context, records []*wire.TreeRecord, visit func(context.Context, *wire.TreeRecord) error) error {
+	return session.RunWithConcurrency(ctx, wire.MaxTreeRecords, records, func(ctx context.Context, record *wire.TreeRecord) error {
+		if record.Inode.GetType() != wire.Inode_FILE {
+			return nil
+		}
+		if err := visit(ctx, record); err != nil {
+			return fmt.Errorf("file %x: %w", record.Key.File, err)
+		}
+		return nil
+	})
 }

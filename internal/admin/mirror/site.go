@@ -44,8 +44,12 @@ func fenceSite(ctx context.Context, c *client.Client, epoch uint32) (*wire.Site,
 }
 
 // ListVolumes returns the volumes and groups of a cluster, in the order of their names.
-func ListVolumes(ctx context.Context, c *client.Client) (volumes []*wire.MirroredVolume, err error) {
-	for request := (&wire.ListMirroredVolumesRequest{}); ; request.After = volumes[len(volumes)-1].Name {
+func ListVolumes(ctx context.Context, c *client.Client) ([]*wire.MirroredVolume, error) {
+	return listVolumes(ctx, c, &wire.ListMirroredVolumesRequest{})
+}
+
+func listVolumes(ctx context.Context, c *client.Client, request *wire.ListMirroredVolumesRequest) (volumes []*wire.MirroredVolume, err error) {
+	for ; ; request.After = volumes[len(volumes)-1].Name {
 		page, err := session.CallCluster(ctx, c.Client, wire.ListMirroredVolumes, request)
 		if err != nil || len(page.Volumes) == 0 {
 			return volumes, err
@@ -56,11 +60,15 @@ func ListVolumes(ctx context.Context, c *client.Client) (volumes []*wire.Mirrore
 
 func indexVolumes(ctx context.Context, c *client.Client) (map[uint64]*wire.MirroredVolume, error) {
 	volumes, err := ListVolumes(ctx, c)
+	return indexByID(volumes), err
+}
+
+func indexByID(volumes []*wire.MirroredVolume) map[uint64]*wire.MirroredVolume {
 	byID := map[uint64]*wire.MirroredVolume{}
 	for _, volume := range volumes {
 		byID[volume.Id] = volume
 	}
-	return byID, err
+	return byID
 }
 
 // listChangedVolumes returns, by volume, the newest hidden snapshot that the volume may differ from.
@@ -118,8 +126,8 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 			}
 		}
 		return nil, ErrPromoted
-	case !isPaired && (standby.VolumeCount > 0 || standby.PeerId != 0):
-		return nil, errcode.New(errcode.InvalidArgument, "the standby has volumes or another peer, expected an empty cluster; create one with --standby-of")
+	case !isPaired && (standby.VolumeCount > 0 || standby.IsUsed || standby.PeerId != 0):
+		return nil, errcode.New(errcode.InvalidArgument, "the standby has or has had volumes or another peer, expected an empty cluster; create one with --standby-of")
 	case isPaired && standby.Role != wire.Site_STANDBY:
 		fenced, err := fenceSite(ctx, m.standby, primary.Epoch)
 		if err == nil {
@@ -143,17 +151,14 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
 		return err
 	}
-	peer, err := describePeer(ctx, m.standby, standby)
-	if err != nil {
-		return fmt.Errorf("standby: %w", err)
-	}
-	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: peer}}); err != nil {
-		return fmt.Errorf("primary: %w", err)
+	if err := m.reportStandby(ctx, standby); err != nil {
+		return err
 	}
 	if m.session, err = m.standby.GetSessionID(ctx); err != nil {
 		return fmt.Errorf("standby: %w", err)
 	}
-	if peer, err = describePeer(ctx, m.primary, primary); err != nil {
+	peer, err := describePeer(ctx, m.primary, primary)
+	if err != nil {
 		return fmt.Errorf("primary: %w", err)
 	}
 	peer.TakesOver = takesOver
@@ -162,7 +167,22 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 		return fmt.Errorf("standby: %w", err)
 	}
 	m.site, m.catalog.cursor = response.Site, response.Site.Catalog
-	return m.loadVolumes(ctx)
+	if err := m.loadVolumes(ctx); err != nil {
+		return err
+	}
+	return m.copyCatalog(ctx)
+}
+
+// reportStandby tells the primary the standby's addresses and local holds.
+func (m *mirror) reportStandby(ctx context.Context, standby *wire.Site) error {
+	peer, err := describePeer(ctx, m.standby, standby)
+	if err != nil {
+		return fmt.Errorf("standby: %w", err)
+	}
+	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: peer}}); err != nil {
+		return fmt.Errorf("primary: %w", err)
+	}
+	return nil
 }
 
 func (m *mirror) changeStandby(ctx context.Context, command *wire.SiteCommand) (*wire.SiteResponse, error) {

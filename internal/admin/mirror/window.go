@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -30,6 +31,7 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 		}
 	}
 	window, blockCount := &wire.BackupWindow{File: f.file[:], Extents: request.Extents}, countBlocks(request.Extents)
+	var lost []*wire.Extent
 	if blockCount > 0 {
 		if err := f.limits.blocks.Acquire(ctx, int64(blockCount)); err != nil {
 			return err
@@ -38,7 +40,10 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 		if err := f.limits.bandwidth.WaitN(ctx, blockCount*format.SealedBlockSize); err != nil {
 			return err
 		}
-		if err := backup.FetchWindow(ctx, f.source, f.target.Volume, window); err != nil {
+		if err = backup.FetchWindow(ctx, f.source, f.target.Volume, window); isLost(err) {
+			lost, err = f.fetchReadableBlocks(ctx, window)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -48,7 +53,10 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 	}
 	request.Operation = operation.ID
 	err = backup.StoreWindow(ctx, f.standby, f.target.Volume, window, operation.ID, func(extents []*wire.Extent) error {
-		request.Extents = extents
+		for _, extent := range lost {
+			extent.PlacementEpoch = f.standby.Meta().GetCachedCluster().Placement.GetEpoch()
+		}
+		request.Extents = slices.Concat(extents, lost)
 		_, err := session.Call(ctx, f.standby.Client, f.getShard(f.standby), wire.ImportWindow, request)
 		return err
 	})
@@ -58,6 +66,36 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 	}
 	operation.Finish()
 	return nil
+}
+
+// isLost reports whether every server of a block has answered without a good copy.
+func isLost(err error) bool {
+	return errcode.IsDamage(err) && !errors.Is(err, replica.ErrReplicaUnreachable)
+}
+
+// fetchReadableBlocks reduces window to the blocks that the source can read, and returns extents for the others. Those have
+// a write ID that no server stores, so the standby reports them as missing, and each later comparison finds the difference.
+func (f *fileCopy) fetchReadableBlocks(ctx context.Context, window *wire.BackupWindow) (lost []*wire.Extent, err error) {
+	extents, writeID := window.Extents, format.NewWriteID()
+	window.Extents, window.SealedBlocks = nil, nil
+	for _, extent := range extents {
+		for offset := range uint64(extent.BlockCount) {
+			block := extent.FirstBlock + offset
+			single := &wire.BackupWindow{File: window.File, Extents: appendBlocks(nil, extent, block, 1)}
+			switch err := backup.FetchWindow(ctx, f.source, f.target.Volume, single); {
+			case err == nil:
+				window.Extents, window.SealedBlocks = appendBlocks(window.Extents, extent, block, 1), append(window.SealedBlocks, single.SealedBlocks...)
+			case isLost(err):
+				lost = appendBlocks(lost, &wire.Extent{WriteId: writeID[:], KeyEpoch: extent.KeyEpoch}, block, 1)
+			default:
+				return nil, err
+			}
+		}
+	}
+	if len(lost) > 0 {
+		f.logger.Error("the primary cannot read blocks of a file, which the standby gets as missing; run 'blindfs fsck'", "file", f.file, "first_block", lost[0].FirstBlock, "block_count", countBlocks(lost))
+	}
+	return lost, nil
 }
 
 func countBlocks(extents []*wire.Extent) (blockCount int) {

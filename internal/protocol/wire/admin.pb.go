@@ -666,8 +666,10 @@ type ClusterStatus struct {
 	// The schedule that each new volume gets, or 0 for none.
 	DefaultIntervalSeconds uint32 `protobuf:"varint,110,opt,name=default_interval_seconds,json=defaultIntervalSeconds,proto3" json:"default_interval_seconds,omitempty"`
 	DefaultKeepCount       uint32 `protobuf:"varint,111,opt,name=default_keep_count,json=defaultKeepCount,proto3" json:"default_keep_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The placement groups of which no server is known to have every referenced block.
+	IncompleteGroups uint32 `protobuf:"varint,140,opt,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -801,6 +803,13 @@ func (x *ClusterStatus) GetDefaultIntervalSeconds() uint32 {
 func (x *ClusterStatus) GetDefaultKeepCount() uint32 {
 	if x != nil {
 		return x.DefaultKeepCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIncompleteGroups() uint32 {
+	if x != nil {
+		return x.IncompleteGroups
 	}
 	return 0
 }
@@ -1385,7 +1394,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rmissing_count\x18\x03 \x01(\x04R\fmissingCount\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x04 \x01(\bR\n" +
-	"reconciled\"\xe0\x04\n" +
+	"reconciled\"\x8e\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12<\n" +
 	"\x1aunder_replicated_fragments\x18\x02 \x01(\x04R\x18underReplicatedFragments\x12#\n" +
@@ -1402,7 +1411,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18\x1e \x01(\x04R\rsnapshotCount\x12'\n" +
 	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\x128\n" +
 	"\x18default_interval_seconds\x18n \x01(\rR\x16defaultIntervalSeconds\x12,\n" +
-	"\x12default_keep_count\x18o \x01(\rR\x10defaultKeepCount\"\x8b\x04\n" +
+	"\x12default_keep_count\x18o \x01(\rR\x10defaultKeepCount\x12,\n" +
+	"\x11incomplete_groups\x18\x8c\x01 \x01(\rR\x10incompleteGroups\"\x8b\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

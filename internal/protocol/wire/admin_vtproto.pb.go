@@ -615,6 +615,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncompleteGroups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteGroups))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DefaultKeepCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultKeepCount))
 		i--
@@ -1512,6 +1519,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.DefaultKeepCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultKeepCount))
+	}
+	if m.IncompleteGroups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteGroups))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3518,6 +3528,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DefaultKeepCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteGroups", wireType)
+			}
+			m.IncompleteGroups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncompleteGroups |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

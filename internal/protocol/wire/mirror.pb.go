@@ -99,13 +99,23 @@ type Site struct {
 	SnapshotFloor uint64 `protobuf:"varint,11,opt,name=snapshot_floor,json=snapshotFloor,proto3" json:"snapshot_floor,omitempty"`
 	// The volumes with a held snapshot that only the other cluster has. This one neither deletes nor purges them.
 	PeerHeldVolumes []uint64 `protobuf:"fixed64,12,rep,packed,name=peer_held_volumes,json=peerHeldVolumes,proto3" json:"peer_held_volumes,omitempty"`
+	// The highest SiteCommand.feature_level that was applied. The next three are for a standby, from level 4 on.
+	FeatureLevel uint32 `protobuf:"varint,40,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The tables are whole, and of an instant before the cursor. Pages are staged until they make another whole instant.
+	IsStaging bool `protobuf:"varint,41,opt,name=is_staging,json=isStaging,proto3" json:"is_staging,omitempty"`
+	// A scan has begun since the tables were last whole, so a removed record does not prove a deletion.
+	IsScanning bool `protobuf:"varint,42,opt,name=is_scanning,json=isScanning,proto3" json:"is_scanning,omitempty"`
+	// With is_staging: the tables and the files are still those that this cluster had as a primary.
+	HasOwnCatalog bool `protobuf:"varint,43,opt,name=has_own_catalog,json=hasOwnCatalog,proto3" json:"has_own_catalog,omitempty"`
 	// The remaining fields are only in a response.
 	ClusterId      uint64 `protobuf:"fixed64,20,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	RecoveryNumber uint32 `protobuf:"varint,21,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	VolumeCount    uint64 `protobuf:"varint,22,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	TimeNs         int64  `protobuf:"varint,23,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster has had a volume or a snapshot.
+	IsUsed        bool `protobuf:"varint,44,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
@@ -222,6 +232,34 @@ func (x *Site) GetPeerHeldVolumes() []uint64 {
 	return nil
 }
 
+func (x *Site) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Site) GetIsStaging() bool {
+	if x != nil {
+		return x.IsStaging
+	}
+	return false
+}
+
+func (x *Site) GetIsScanning() bool {
+	if x != nil {
+		return x.IsScanning
+	}
+	return false
+}
+
+func (x *Site) GetHasOwnCatalog() bool {
+	if x != nil {
+		return x.HasOwnCatalog
+	}
+	return false
+}
+
 func (x *Site) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
@@ -248,6 +286,13 @@ func (x *Site) GetTimeNs() int64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *Site) GetIsUsed() bool {
+	if x != nil {
+		return x.IsUsed
+	}
+	return false
 }
 
 type GetSiteRequest struct {
@@ -358,7 +403,9 @@ type CatalogRecord struct {
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	IsDeleted bool                   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// In the log: it is the first of its command.
-	IsFirst       bool `protobuf:"varint,4,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	IsFirst bool `protobuf:"varint,4,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// Only in the stored log: the snapshot that this write has deleted, or the legal hold that it has released.
+	DeletedId     uint64 `protobuf:"varint,40,opt,name=deleted_id,json=deletedId,proto3" json:"deleted_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,12 +468,21 @@ func (x *CatalogRecord) GetIsFirst() bool {
 	return false
 }
 
+func (x *CatalogRecord) GetDeletedId() uint64 {
+	if x != nil {
+		return x.DeletedId
+	}
+	return 0
+}
+
 type ReadCatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without it, or if its position is trimmed, the response starts a scan.
-	Cursor        *CatalogCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor *CatalogCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Sets CatalogPage.deletions. It needs feature level 4.
+	IncludesDeletions bool `protobuf:"varint,40,opt,name=includes_deletions,json=includesDeletions,proto3" json:"includes_deletions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadCatalogRequest) Reset() {
@@ -466,6 +522,58 @@ func (x *ReadCatalogRequest) GetCursor() *CatalogCursor {
 	return nil
 }
 
+func (x *ReadCatalogRequest) GetIncludesDeletions() bool {
+	if x != nil {
+		return x.IncludesDeletions
+	}
+	return false
+}
+
+// LoggedDeletions has the IDs of snapshots that a primary has deleted, and of legal holds that it has released.
+type LoggedDeletions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedDeletions) Reset() {
+	*x = LoggedDeletions{}
+	mi := &file_mirror_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedDeletions) ProtoMessage() {}
+
+func (x *LoggedDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_mirror_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedDeletions.ProtoReflect.Descriptor instead.
+func (*LoggedDeletions) Descriptor() ([]byte, []int) {
+	return file_mirror_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoggedDeletions) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // CatalogPage takes a standby from the cursor `from` to the cursor `to`.
 type CatalogPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -477,14 +585,16 @@ type CatalogPage struct {
 	RevokedAdministrators []string `protobuf:"bytes,5,rep,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
 	HasMore               bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The IDs and names of the volumes among the records.
-	Volumes       []*MirroredVolume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes []*MirroredVolume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// Those among the records of the log. It needs feature level 4.
+	Deletions     *LoggedDeletions `protobuf:"bytes,40,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogPage) Reset() {
 	*x = CatalogPage{}
-	mi := &file_mirror_proto_msgTypes[5]
+	mi := &file_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +606,7 @@ func (x *CatalogPage) String() string {
 func (*CatalogPage) ProtoMessage() {}
 
 func (x *CatalogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[5]
+	mi := &file_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +619,7 @@ func (x *CatalogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPage.ProtoReflect.Descriptor instead.
 func (*CatalogPage) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{5}
+	return file_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogPage) GetFrom() *CatalogCursor {
@@ -561,6 +671,13 @@ func (x *CatalogPage) GetVolumes() []*MirroredVolume {
 	return nil
 }
 
+func (x *CatalogPage) GetDeletions() *LoggedDeletions {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
 // MirroredVolume has the snapshots that a cluster retains for the mirror. Both clusters give a snapshot the same ID.
 type MirroredVolume struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -581,14 +698,16 @@ type MirroredVolume struct {
 	InstantNs int64 `protobuf:"varint,12,opt,name=instant_ns,json=instantNs,proto3" json:"instant_ns,omitempty"`
 	IsDeleted bool  `protobuf:"varint,13,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// A snapshot that only this cluster has is under a legal hold.
-	HasLocalHold  bool `protobuf:"varint,14,opt,name=has_local_hold,json=hasLocalHold,proto3" json:"has_local_hold,omitempty"`
+	HasLocalHold bool `protobuf:"varint,14,opt,name=has_local_hold,json=hasLocalHold,proto3" json:"has_local_hold,omitempty"`
+	// The IDs of the published snapshots, and the names of those that are not local.
+	Snapshots     []*SnapshotInfo `protobuf:"bytes,40,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirroredVolume) Reset() {
 	*x = MirroredVolume{}
-	mi := &file_mirror_proto_msgTypes[6]
+	mi := &file_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +719,7 @@ func (x *MirroredVolume) String() string {
 func (*MirroredVolume) ProtoMessage() {}
 
 func (x *MirroredVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[6]
+	mi := &file_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +732,7 @@ func (x *MirroredVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirroredVolume.ProtoReflect.Descriptor instead.
 func (*MirroredVolume) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{6}
+	return file_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MirroredVolume) GetCheckpoint() *SnapshotInfo {
@@ -686,6 +805,13 @@ func (x *MirroredVolume) GetHasLocalHold() bool {
 	return false
 }
 
+func (x *MirroredVolume) GetSnapshots() []*SnapshotInfo {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 // MirrorProgress says that at time_ns the primary's volumes had not changed since their checkpoints.
 type MirrorProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -700,7 +826,7 @@ type MirrorProgress struct {
 
 func (x *MirrorProgress) Reset() {
 	*x = MirrorProgress{}
-	mi := &file_mirror_proto_msgTypes[7]
+	mi := &file_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +838,7 @@ func (x *MirrorProgress) String() string {
 func (*MirrorProgress) ProtoMessage() {}
 
 func (x *MirrorProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[7]
+	mi := &file_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +851,7 @@ func (x *MirrorProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorProgress.ProtoReflect.Descriptor instead.
 func (*MirrorProgress) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{7}
+	return file_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MirrorProgress) GetTimeNs() int64 {
@@ -752,14 +878,16 @@ func (x *MirrorProgress) GetReportCount() uint64 {
 type ListMirroredVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name after which the page starts.
-	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Sets MirroredVolume.snapshots. It needs feature level 4.
+	IncludesSnapshots bool `protobuf:"varint,40,opt,name=includes_snapshots,json=includesSnapshots,proto3" json:"includes_snapshots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListMirroredVolumesRequest) Reset() {
 	*x = ListMirroredVolumesRequest{}
-	mi := &file_mirror_proto_msgTypes[8]
+	mi := &file_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +899,7 @@ func (x *ListMirroredVolumesRequest) String() string {
 func (*ListMirroredVolumesRequest) ProtoMessage() {}
 
 func (x *ListMirroredVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[8]
+	mi := &file_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +912,7 @@ func (x *ListMirroredVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMirroredVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListMirroredVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{8}
+	return file_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListMirroredVolumesRequest) GetAfter() string {
@@ -792,6 +920,13 @@ func (x *ListMirroredVolumesRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ListMirroredVolumesRequest) GetIncludesSnapshots() bool {
+	if x != nil {
+		return x.IncludesSnapshots
+	}
+	return false
 }
 
 type ListMirroredVolumesResponse struct {
@@ -804,7 +939,7 @@ type ListMirroredVolumesResponse struct {
 
 func (x *ListMirroredVolumesResponse) Reset() {
 	*x = ListMirroredVolumesResponse{}
-	mi := &file_mirror_proto_msgTypes[9]
+	mi := &file_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +951,7 @@ func (x *ListMirroredVolumesResponse) String() string {
 func (*ListMirroredVolumesResponse) ProtoMessage() {}
 
 func (x *ListMirroredVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[9]
+	mi := &file_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +964,7 @@ func (x *ListMirroredVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMirroredVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListMirroredVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{9}
+	return file_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListMirroredVolumesResponse) GetVolumes() []*MirroredVolume {
@@ -859,6 +994,7 @@ type SiteCommand struct {
 	//	*SiteCommand_ReportProgress
 	//	*SiteCommand_BeginPromotion
 	//	*SiteCommand_FinishPromotion
+	//	*SiteCommand_StageDeletions
 	Command isSiteCommand_Command `protobuf_oneof:"command"`
 	Session uint64                `protobuf:"varint,20,opt,name=session,proto3" json:"session,omitempty"`
 	// For keep_changes and the follow of a fenced cluster, which overwrite volumes: chain.SignDeviceProof of the cluster's ID,
@@ -866,14 +1002,16 @@ type SiteCommand struct {
 	DeviceProof     []byte `protobuf:"bytes,21,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
 	CreatorApproval []byte `protobuf:"bytes,22,opt,name=creator_approval,json=creatorApproval,proto3" json:"creator_approval,omitempty"`
 	// Set by the server instead of those.
-	MayOverwrite  bool `protobuf:"varint,23,opt,name=may_overwrite,json=mayOverwrite,proto3" json:"may_overwrite,omitempty"`
+	MayOverwrite bool `protobuf:"varint,23,opt,name=may_overwrite,json=mayOverwrite,proto3" json:"may_overwrite,omitempty"`
+	// Set by the server from level 4 on: the level that every metadata server has.
+	FeatureLevel  uint32 `protobuf:"varint,41,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteCommand) Reset() {
 	*x = SiteCommand{}
-	mi := &file_mirror_proto_msgTypes[10]
+	mi := &file_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1023,7 @@ func (x *SiteCommand) String() string {
 func (*SiteCommand) ProtoMessage() {}
 
 func (x *SiteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[10]
+	mi := &file_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1036,7 @@ func (x *SiteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCommand.ProtoReflect.Descriptor instead.
 func (*SiteCommand) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{10}
+	return file_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteCommand) GetCommand() isSiteCommand_Command {
@@ -1043,6 +1181,15 @@ func (x *SiteCommand) GetFinishPromotion() uint32 {
 	return 0
 }
 
+func (x *SiteCommand) GetStageDeletions() *LoggedDeletions {
+	if x != nil {
+		if x, ok := x.Command.(*SiteCommand_StageDeletions); ok {
+			return x.StageDeletions
+		}
+	}
+	return nil
+}
+
 func (x *SiteCommand) GetSession() uint64 {
 	if x != nil {
 		return x.Session
@@ -1069,6 +1216,13 @@ func (x *SiteCommand) GetMayOverwrite() bool {
 		return x.MayOverwrite
 	}
 	return false
+}
+
+func (x *SiteCommand) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type isSiteCommand_Command interface {
@@ -1147,6 +1301,11 @@ type SiteCommand_FinishPromotion struct {
 	FinishPromotion uint32 `protobuf:"varint,15,opt,name=finish_promotion,json=finishPromotion,proto3,oneof"`
 }
 
+type SiteCommand_StageDeletions struct {
+	// For the owner of a standby, before a scan. It needs feature level 4.
+	StageDeletions *LoggedDeletions `protobuf:"bytes,40,opt,name=stage_deletions,json=stageDeletions,proto3,oneof"`
+}
+
 func (*SiteCommand_AttachStandby) isSiteCommand_Command() {}
 
 func (*SiteCommand_PrepareRound) isSiteCommand_Command() {}
@@ -1177,6 +1336,8 @@ func (*SiteCommand_BeginPromotion) isSiteCommand_Command() {}
 
 func (*SiteCommand_FinishPromotion) isSiteCommand_Command() {}
 
+func (*SiteCommand_StageDeletions) isSiteCommand_Command() {}
+
 type SiteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  *Site                  `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1188,7 +1349,7 @@ type SiteResponse struct {
 
 func (x *SiteResponse) Reset() {
 	*x = SiteResponse{}
-	mi := &file_mirror_proto_msgTypes[11]
+	mi := &file_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1361,7 @@ func (x *SiteResponse) String() string {
 func (*SiteResponse) ProtoMessage() {}
 
 func (x *SiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[11]
+	mi := &file_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1374,7 @@ func (x *SiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteResponse.ProtoReflect.Descriptor instead.
 func (*SiteResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{11}
+	return file_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteResponse) GetSite() *Site {
@@ -1242,7 +1403,7 @@ type ListChangedVolumesRequest struct {
 
 func (x *ListChangedVolumesRequest) Reset() {
 	*x = ListChangedVolumesRequest{}
-	mi := &file_mirror_proto_msgTypes[12]
+	mi := &file_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1415,7 @@ func (x *ListChangedVolumesRequest) String() string {
 func (*ListChangedVolumesRequest) ProtoMessage() {}
 
 func (x *ListChangedVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[12]
+	mi := &file_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1428,7 @@ func (x *ListChangedVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangedVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangedVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{12}
+	return file_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListChangedVolumesRequest) GetShard() uint32 {
@@ -1294,7 +1455,7 @@ type ListChangedVolumesResponse struct {
 
 func (x *ListChangedVolumesResponse) Reset() {
 	*x = ListChangedVolumesResponse{}
-	mi := &file_mirror_proto_msgTypes[13]
+	mi := &file_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1467,7 @@ func (x *ListChangedVolumesResponse) String() string {
 func (*ListChangedVolumesResponse) ProtoMessage() {}
 
 func (x *ListChangedVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[13]
+	mi := &file_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1480,7 @@ func (x *ListChangedVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangedVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangedVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{13}
+	return file_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListChangedVolumesResponse) GetSnapshots() []*SnapshotReference {
@@ -1337,14 +1498,16 @@ type TreeRecord struct {
 	Inode              *Inode          `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	ExtendedAttributes *VersionedValue `protobuf:"bytes,3,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
 	// The inode had no name in the base snapshot, so a standby may have deleted the same blocks before.
-	WasUnlinked   bool `protobuf:"varint,4,opt,name=was_unlinked,json=wasUnlinked,proto3" json:"was_unlinked,omitempty"`
+	WasUnlinked bool `protobuf:"varint,4,opt,name=was_unlinked,json=wasUnlinked,proto3" json:"was_unlinked,omitempty"`
+	// In an import, from feature level 4 on: a recovery has lost contents of the file, which must count as damaged.
+	IsIncomplete  bool `protobuf:"varint,40,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TreeRecord) Reset() {
 	*x = TreeRecord{}
-	mi := &file_mirror_proto_msgTypes[14]
+	mi := &file_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1519,7 @@ func (x *TreeRecord) String() string {
 func (*TreeRecord) ProtoMessage() {}
 
 func (x *TreeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[14]
+	mi := &file_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1532,7 @@ func (x *TreeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRecord.ProtoReflect.Descriptor instead.
 func (*TreeRecord) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{14}
+	return file_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TreeRecord) GetKey() *ChangedKey {
@@ -1400,6 +1563,13 @@ func (x *TreeRecord) GetWasUnlinked() bool {
 	return false
 }
 
+func (x *TreeRecord) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 // ExportRecordsRequest reads keys from the volume's shard. The response can end early.
 type ExportRecordsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,7 +1584,7 @@ type ExportRecordsRequest struct {
 
 func (x *ExportRecordsRequest) Reset() {
 	*x = ExportRecordsRequest{}
-	mi := &file_mirror_proto_msgTypes[15]
+	mi := &file_mirror_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1596,7 @@ func (x *ExportRecordsRequest) String() string {
 func (*ExportRecordsRequest) ProtoMessage() {}
 
 func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[15]
+	mi := &file_mirror_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1609,7 @@ func (x *ExportRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ExportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{15}
+	return file_mirror_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportRecordsRequest) GetVolume() uint64 {
@@ -1479,7 +1649,7 @@ type ExportRecordsResponse struct {
 
 func (x *ExportRecordsResponse) Reset() {
 	*x = ExportRecordsResponse{}
-	mi := &file_mirror_proto_msgTypes[16]
+	mi := &file_mirror_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1661,7 @@ func (x *ExportRecordsResponse) String() string {
 func (*ExportRecordsResponse) ProtoMessage() {}
 
 func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[16]
+	mi := &file_mirror_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1674,7 @@ func (x *ExportRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{16}
+	return file_mirror_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExportRecordsResponse) GetRecords() []*TreeRecord {
@@ -1529,7 +1699,7 @@ type ImportTarget struct {
 
 func (x *ImportTarget) Reset() {
 	*x = ImportTarget{}
-	mi := &file_mirror_proto_msgTypes[17]
+	mi := &file_mirror_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1711,7 @@ func (x *ImportTarget) String() string {
 func (*ImportTarget) ProtoMessage() {}
 
 func (x *ImportTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[17]
+	mi := &file_mirror_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1724,7 @@ func (x *ImportTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportTarget.ProtoReflect.Descriptor instead.
 func (*ImportTarget) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{17}
+	return file_mirror_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportTarget) GetVolume() uint64 {
@@ -1595,13 +1765,17 @@ type ImportRecordsRequest struct {
 	PurgesTrash bool `protobuf:"varint,4,opt,name=purges_trash,json=purgesTrash,proto3" json:"purges_trash,omitempty"`
 	// Deletes the inodes that the records lack without a grace period, and despite holds. One in the trash goes with its last record.
 	DeletesAtOnce bool `protobuf:"varint,5,opt,name=deletes_at_once,json=deletesAtOnce,proto3" json:"deletes_at_once,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The next two need feature level 4. This one sets Inode.stale_trash_index.
+	MarksStaleTrash bool `protobuf:"varint,40,opt,name=marks_stale_trash,json=marksStaleTrash,proto3" json:"marks_stale_trash,omitempty"`
+	// Unless it is 0: also erases the stale records in a page of the trash from this ID on.
+	FirstStaleTrashId uint64 `protobuf:"varint,41,opt,name=first_stale_trash_id,json=firstStaleTrashId,proto3" json:"first_stale_trash_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ImportRecordsRequest) Reset() {
 	*x = ImportRecordsRequest{}
-	mi := &file_mirror_proto_msgTypes[18]
+	mi := &file_mirror_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1787,7 @@ func (x *ImportRecordsRequest) String() string {
 func (*ImportRecordsRequest) ProtoMessage() {}
 
 func (x *ImportRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[18]
+	mi := &file_mirror_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1800,7 @@ func (x *ImportRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{18}
+	return file_mirror_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportRecordsRequest) GetTarget() *ImportTarget {
@@ -1664,19 +1838,37 @@ func (x *ImportRecordsRequest) GetDeletesAtOnce() bool {
 	return false
 }
 
+func (x *ImportRecordsRequest) GetMarksStaleTrash() bool {
+	if x != nil {
+		return x.MarksStaleTrash
+	}
+	return false
+}
+
+func (x *ImportRecordsRequest) GetFirstStaleTrashId() uint64 {
+	if x != nil {
+		return x.FirstStaleTrashId
+	}
+	return 0
+}
+
 type ImportRecordsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For purges_trash: more remains.
 	HasTrash bool `protobuf:"varint,1,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	// For purges_trash: deleted files or snapshots of the volume may still reference blocks.
-	HasGarbage    bool `protobuf:"varint,2,opt,name=has_garbage,json=hasGarbage,proto3" json:"has_garbage,omitempty"`
+	HasGarbage bool `protobuf:"varint,2,opt,name=has_garbage,json=hasGarbage,proto3" json:"has_garbage,omitempty"`
+	// For marks_stale_trash: an inode among the records may have stale trash records.
+	HasStaleTrash bool `protobuf:"varint,40,opt,name=has_stale_trash,json=hasStaleTrash,proto3" json:"has_stale_trash,omitempty"`
+	// For first_stale_trash_id: that of the next page, or 0 after the last.
+	NextTrashId   uint64 `protobuf:"varint,41,opt,name=next_trash_id,json=nextTrashId,proto3" json:"next_trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRecordsResponse) Reset() {
 	*x = ImportRecordsResponse{}
-	mi := &file_mirror_proto_msgTypes[19]
+	mi := &file_mirror_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1880,7 @@ func (x *ImportRecordsResponse) String() string {
 func (*ImportRecordsResponse) ProtoMessage() {}
 
 func (x *ImportRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[19]
+	mi := &file_mirror_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1893,7 @@ func (x *ImportRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{19}
+	return file_mirror_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportRecordsResponse) GetHasTrash() bool {
@@ -1716,6 +1908,20 @@ func (x *ImportRecordsResponse) GetHasGarbage() bool {
 		return x.HasGarbage
 	}
 	return false
+}
+
+func (x *ImportRecordsResponse) GetHasStaleTrash() bool {
+	if x != nil {
+		return x.HasStaleTrash
+	}
+	return false
+}
+
+func (x *ImportRecordsResponse) GetNextTrashId() uint64 {
+	if x != nil {
+		return x.NextTrashId
+	}
+	return 0
 }
 
 // ImportWindowRequest gives a file the primary's state, and changes one window of its map.
@@ -1736,7 +1942,7 @@ type ImportWindowRequest struct {
 
 func (x *ImportWindowRequest) Reset() {
 	*x = ImportWindowRequest{}
-	mi := &file_mirror_proto_msgTypes[20]
+	mi := &file_mirror_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1954,7 @@ func (x *ImportWindowRequest) String() string {
 func (*ImportWindowRequest) ProtoMessage() {}
 
 func (x *ImportWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[20]
+	mi := &file_mirror_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1967,7 @@ func (x *ImportWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportWindowRequest.ProtoReflect.Descriptor instead.
 func (*ImportWindowRequest) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{20}
+	return file_mirror_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportWindowRequest) GetTarget() *ImportTarget {
@@ -1824,7 +2030,7 @@ type MirrorProgress_Exception struct {
 
 func (x *MirrorProgress_Exception) Reset() {
 	*x = MirrorProgress_Exception{}
-	mi := &file_mirror_proto_msgTypes[21]
+	mi := &file_mirror_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2042,7 @@ func (x *MirrorProgress_Exception) String() string {
 func (*MirrorProgress_Exception) ProtoMessage() {}
 
 func (x *MirrorProgress_Exception) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[21]
+	mi := &file_mirror_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2055,7 @@ func (x *MirrorProgress_Exception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorProgress_Exception.ProtoReflect.Descriptor instead.
 func (*MirrorProgress_Exception) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{7, 0}
+	return file_mirror_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *MirrorProgress_Exception) GetVolume() uint64 {
@@ -1882,7 +2088,7 @@ type SiteCommand_Peer struct {
 
 func (x *SiteCommand_Peer) Reset() {
 	*x = SiteCommand_Peer{}
-	mi := &file_mirror_proto_msgTypes[22]
+	mi := &file_mirror_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2100,7 @@ func (x *SiteCommand_Peer) String() string {
 func (*SiteCommand_Peer) ProtoMessage() {}
 
 func (x *SiteCommand_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[22]
+	mi := &file_mirror_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2113,7 @@ func (x *SiteCommand_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCommand_Peer.ProtoReflect.Descriptor instead.
 func (*SiteCommand_Peer) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{10, 0}
+	return file_mirror_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *SiteCommand_Peer) GetId() uint64 {
@@ -1958,7 +2164,7 @@ type SiteCommand_Volume struct {
 	// The standby's checkpoint, or 0.
 	Checkpoint uint64        `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Snapshot   *SnapshotInfo `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// For prepare_round: the standby's Site.snapshot_floor.
+	// For prepare_round: the standby's Site.snapshot_floor. For keep_changes, from feature level 4 on: the successor's checkpoint.
 	SnapshotFloor uint64 `protobuf:"varint,4,opt,name=snapshot_floor,json=snapshotFloor,proto3" json:"snapshot_floor,omitempty"`
 	// For keep_changes: the volume has changed since the checkpoint, and a snapshot is to keep that.
 	IsDiverged    bool `protobuf:"varint,5,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
@@ -1975,7 +2181,7 @@ type SiteCommand_Volume struct {
 
 func (x *SiteCommand_Volume) Reset() {
 	*x = SiteCommand_Volume{}
-	mi := &file_mirror_proto_msgTypes[23]
+	mi := &file_mirror_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2193,7 @@ func (x *SiteCommand_Volume) String() string {
 func (*SiteCommand_Volume) ProtoMessage() {}
 
 func (x *SiteCommand_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_mirror_proto_msgTypes[23]
+	mi := &file_mirror_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2206,7 @@ func (x *SiteCommand_Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCommand_Volume.ProtoReflect.Descriptor instead.
 func (*SiteCommand_Volume) Descriptor() ([]byte, []int) {
-	return file_mirror_proto_rawDescGZIP(), []int{10, 1}
+	return file_mirror_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *SiteCommand_Volume) GetId() uint64 {
@@ -2071,7 +2277,7 @@ var File_mirror_proto protoreflect.FileDescriptor
 const file_mirror_proto_rawDesc = "" +
 	"\n" +
 	"\fmirror.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xae\x05\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xd4\x06\n" +
 	"\x04Site\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.blindfs.Site.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -2086,12 +2292,19 @@ const file_mirror_proto_rawDesc = "" +
 	"\x16paired_recovery_number\x18\n" +
 	" \x01(\rR\x14pairedRecoveryNumber\x12%\n" +
 	"\x0esnapshot_floor\x18\v \x01(\x04R\rsnapshotFloor\x12*\n" +
-	"\x11peer_held_volumes\x18\f \x03(\x06R\x0fpeerHeldVolumes\x12\x1d\n" +
+	"\x11peer_held_volumes\x18\f \x03(\x06R\x0fpeerHeldVolumes\x12#\n" +
+	"\rfeature_level\x18( \x01(\rR\ffeatureLevel\x12\x1d\n" +
+	"\n" +
+	"is_staging\x18) \x01(\bR\tisStaging\x12\x1f\n" +
+	"\vis_scanning\x18* \x01(\bR\n" +
+	"isScanning\x12&\n" +
+	"\x0fhas_own_catalog\x18+ \x01(\bR\rhasOwnCatalog\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x14 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0frecovery_number\x18\x15 \x01(\rR\x0erecoveryNumber\x12!\n" +
 	"\fvolume_count\x18\x16 \x01(\x04R\vvolumeCount\x12\x17\n" +
-	"\atime_ns\x18\x17 \x01(\x03R\x06timeNs\";\n" +
+	"\atime_ns\x18\x17 \x01(\x03R\x06timeNs\x12\x17\n" +
+	"\ais_used\x18, \x01(\bR\x06isUsed\";\n" +
 	"\x04Role\x12\v\n" +
 	"\aPRIMARY\x10\x00\x12\v\n" +
 	"\aSTANDBY\x10\x01\x12\r\n" +
@@ -2102,15 +2315,20 @@ const file_mirror_proto_rawDesc = "" +
 	"\rCatalogCursor\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\bscan_key\x18\x02 \x01(\fR\ascanKey\x12/\n" +
-	"\x13consistent_position\x18\x03 \x01(\x04R\x12consistentPosition\"q\n" +
+	"\x13consistent_position\x18\x03 \x01(\x04R\x12consistentPosition\"\x90\x01\n" +
 	"\rCatalogRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x19\n" +
-	"\bis_first\x18\x04 \x01(\bR\aisFirst\"D\n" +
+	"\bis_first\x18\x04 \x01(\bR\aisFirst\x12\x1d\n" +
+	"\n" +
+	"deleted_id\x18( \x01(\x04R\tdeletedId\"s\n" +
 	"\x12ReadCatalogRequest\x12.\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x16.blindfs.CatalogCursorR\x06cursor\"\xc4\x02\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x16.blindfs.CatalogCursorR\x06cursor\x12-\n" +
+	"\x12includes_deletions\x18( \x01(\bR\x11includesDeletions\"#\n" +
+	"\x0fLoggedDeletions\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xfc\x02\n" +
 	"\vCatalogPage\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.blindfs.CatalogCursorR\x04from\x12&\n" +
 	"\x02to\x18\x02 \x01(\v2\x16.blindfs.CatalogCursorR\x02to\x120\n" +
@@ -2118,7 +2336,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\x11first_scanned_key\x18\x04 \x01(\fR\x0ffirstScannedKey\x125\n" +
 	"\x16revoked_administrators\x18\x05 \x03(\tR\x15revokedAdministrators\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x121\n" +
-	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xe1\x02\n" +
+	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\x126\n" +
+	"\tdeletions\x18( \x01(\v2\x18.blindfs.LoggedDeletionsR\tdeletions\"\x96\x03\n" +
 	"\x0eMirroredVolume\x125\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x15.blindfs.SnapshotInfoR\n" +
@@ -2135,7 +2354,8 @@ const file_mirror_proto_rawDesc = "" +
 	"instant_ns\x18\f \x01(\x03R\tinstantNs\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\r \x01(\bR\tisDeleted\x12$\n" +
-	"\x0ehas_local_hold\x18\x0e \x01(\bR\fhasLocalHold\"\xd3\x01\n" +
+	"\x0ehas_local_hold\x18\x0e \x01(\bR\fhasLocalHold\x123\n" +
+	"\tsnapshots\x18( \x03(\v2\x15.blindfs.SnapshotInfoR\tsnapshots\"\xd3\x01\n" +
 	"\x0eMirrorProgress\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x12A\n" +
 	"\n" +
@@ -2145,11 +2365,12 @@ const file_mirror_proto_rawDesc = "" +
 	"\tException\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1d\n" +
 	"\n" +
-	"instant_ns\x18\x02 \x01(\x03R\tinstantNs\"2\n" +
+	"instant_ns\x18\x02 \x01(\x03R\tinstantNs\"a\n" +
 	"\x1aListMirroredVolumesRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\"P\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12-\n" +
+	"\x12includes_snapshots\x18( \x01(\bR\x11includesSnapshots\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xd2\v\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xbc\f\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2168,11 +2389,13 @@ const file_mirror_proto_rawDesc = "" +
 	"\fcommit_round\x18\f \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\vcommitRound\x12B\n" +
 	"\x0freport_progress\x18\r \x01(\v2\x17.blindfs.MirrorProgressH\x00R\x0ereportProgress\x12)\n" +
 	"\x0fbegin_promotion\x18\x0e \x01(\bH\x00R\x0ebeginPromotion\x12+\n" +
-	"\x10finish_promotion\x18\x0f \x01(\rH\x00R\x0ffinishPromotion\x12\x18\n" +
+	"\x10finish_promotion\x18\x0f \x01(\rH\x00R\x0ffinishPromotion\x12C\n" +
+	"\x0fstage_deletions\x18( \x01(\v2\x18.blindfs.LoggedDeletionsH\x00R\x0estageDeletions\x12\x18\n" +
 	"\asession\x18\x14 \x01(\x04R\asession\x12!\n" +
 	"\fdevice_proof\x18\x15 \x01(\fR\vdeviceProof\x12)\n" +
 	"\x10creator_approval\x18\x16 \x01(\fR\x0fcreatorApproval\x12#\n" +
-	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x1a\xb5\x01\n" +
+	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x12#\n" +
+	"\rfeature_level\x18) \x01(\rR\ffeatureLevel\x1a\xb5\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +
@@ -2202,13 +2425,14 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"V\n" +
 	"\x1aListChangedVolumesResponse\x128\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x1a.blindfs.SnapshotReferenceR\tsnapshots\"\xc6\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x1a.blindfs.SnapshotReferenceR\tsnapshots\"\xeb\x01\n" +
 	"\n" +
 	"TreeRecord\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.blindfs.ChangedKeyR\x03key\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12H\n" +
 	"\x13extended_attributes\x18\x03 \x01(\v2\x17.blindfs.VersionedValueR\x12extendedAttributes\x12!\n" +
-	"\fwas_unlinked\x18\x04 \x01(\bR\vwasUnlinked\"\x98\x01\n" +
+	"\fwas_unlinked\x18\x04 \x01(\bR\vwasUnlinked\x12#\n" +
+	"\ris_incomplete\x18( \x01(\bR\fisIncomplete\"\x98\x01\n" +
 	"\x14ExportRecordsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12#\n" +
@@ -2220,18 +2444,22 @@ const file_mirror_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xe0\x01\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xbd\x02\n" +
 	"\x14ImportRecordsRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\x12!\n" +
 	"\fpurges_trash\x18\x04 \x01(\bR\vpurgesTrash\x12&\n" +
-	"\x0fdeletes_at_once\x18\x05 \x01(\bR\rdeletesAtOnce\"U\n" +
+	"\x0fdeletes_at_once\x18\x05 \x01(\bR\rdeletesAtOnce\x12*\n" +
+	"\x11marks_stale_trash\x18( \x01(\bR\x0fmarksStaleTrash\x12/\n" +
+	"\x14first_stale_trash_id\x18) \x01(\x04R\x11firstStaleTrashId\"\xa1\x01\n" +
 	"\x15ImportRecordsResponse\x12\x1b\n" +
 	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\x12\x1f\n" +
 	"\vhas_garbage\x18\x02 \x01(\bR\n" +
-	"hasGarbage\"\xc8\x02\n" +
+	"hasGarbage\x12&\n" +
+	"\x0fhas_stale_trash\x18( \x01(\bR\rhasStaleTrash\x12\"\n" +
+	"\rnext_trash_id\x18) \x01(\x04R\vnextTrashId\"\xc8\x02\n" +
 	"\x13ImportWindowRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x12\n" +
@@ -2254,7 +2482,7 @@ func file_mirror_proto_rawDescGZIP() []byte {
 }
 
 var file_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_mirror_proto_goTypes = []any{
 	(Site_Role)(0),                      // 0: blindfs.Site.Role
 	(*Site)(nil),                        // 1: blindfs.Site
@@ -2262,34 +2490,35 @@ var file_mirror_proto_goTypes = []any{
 	(*CatalogCursor)(nil),               // 3: blindfs.CatalogCursor
 	(*CatalogRecord)(nil),               // 4: blindfs.CatalogRecord
 	(*ReadCatalogRequest)(nil),          // 5: blindfs.ReadCatalogRequest
-	(*CatalogPage)(nil),                 // 6: blindfs.CatalogPage
-	(*MirroredVolume)(nil),              // 7: blindfs.MirroredVolume
-	(*MirrorProgress)(nil),              // 8: blindfs.MirrorProgress
-	(*ListMirroredVolumesRequest)(nil),  // 9: blindfs.ListMirroredVolumesRequest
-	(*ListMirroredVolumesResponse)(nil), // 10: blindfs.ListMirroredVolumesResponse
-	(*SiteCommand)(nil),                 // 11: blindfs.SiteCommand
-	(*SiteResponse)(nil),                // 12: blindfs.SiteResponse
-	(*ListChangedVolumesRequest)(nil),   // 13: blindfs.ListChangedVolumesRequest
-	(*ListChangedVolumesResponse)(nil),  // 14: blindfs.ListChangedVolumesResponse
-	(*TreeRecord)(nil),                  // 15: blindfs.TreeRecord
-	(*ExportRecordsRequest)(nil),        // 16: blindfs.ExportRecordsRequest
-	(*ExportRecordsResponse)(nil),       // 17: blindfs.ExportRecordsResponse
-	(*ImportTarget)(nil),                // 18: blindfs.ImportTarget
-	(*ImportRecordsRequest)(nil),        // 19: blindfs.ImportRecordsRequest
-	(*ImportRecordsResponse)(nil),       // 20: blindfs.ImportRecordsResponse
-	(*ImportWindowRequest)(nil),         // 21: blindfs.ImportWindowRequest
-	(*MirrorProgress_Exception)(nil),    // 22: blindfs.MirrorProgress.Exception
-	(*SiteCommand_Peer)(nil),            // 23: blindfs.SiteCommand.Peer
-	(*SiteCommand_Volume)(nil),          // 24: blindfs.SiteCommand.Volume
-	(*SnapshotInfo)(nil),                // 25: blindfs.SnapshotInfo
-	(*SnapshotReference)(nil),           // 26: blindfs.SnapshotReference
-	(*ChangedKey)(nil),                  // 27: blindfs.ChangedKey
-	(*Inode)(nil),                       // 28: blindfs.Inode
-	(*VersionedValue)(nil),              // 29: blindfs.VersionedValue
-	(*OperationID)(nil),                 // 30: blindfs.OperationID
-	(*FileState)(nil),                   // 31: blindfs.FileState
-	(*Extent)(nil),                      // 32: blindfs.Extent
-	(*BlockRange)(nil),                  // 33: blindfs.BlockRange
+	(*LoggedDeletions)(nil),             // 6: blindfs.LoggedDeletions
+	(*CatalogPage)(nil),                 // 7: blindfs.CatalogPage
+	(*MirroredVolume)(nil),              // 8: blindfs.MirroredVolume
+	(*MirrorProgress)(nil),              // 9: blindfs.MirrorProgress
+	(*ListMirroredVolumesRequest)(nil),  // 10: blindfs.ListMirroredVolumesRequest
+	(*ListMirroredVolumesResponse)(nil), // 11: blindfs.ListMirroredVolumesResponse
+	(*SiteCommand)(nil),                 // 12: blindfs.SiteCommand
+	(*SiteResponse)(nil),                // 13: blindfs.SiteResponse
+	(*ListChangedVolumesRequest)(nil),   // 14: blindfs.ListChangedVolumesRequest
+	(*ListChangedVolumesResponse)(nil),  // 15: blindfs.ListChangedVolumesResponse
+	(*TreeRecord)(nil),                  // 16: blindfs.TreeRecord
+	(*ExportRecordsRequest)(nil),        // 17: blindfs.ExportRecordsRequest
+	(*ExportRecordsResponse)(nil),       // 18: blindfs.ExportRecordsResponse
+	(*ImportTarget)(nil),                // 19: blindfs.ImportTarget
+	(*ImportRecordsRequest)(nil),        // 20: blindfs.ImportRecordsRequest
+	(*ImportRecordsResponse)(nil),       // 21: blindfs.ImportRecordsResponse
+	(*ImportWindowRequest)(nil),         // 22: blindfs.ImportWindowRequest
+	(*MirrorProgress_Exception)(nil),    // 23: blindfs.MirrorProgress.Exception
+	(*SiteCommand_Peer)(nil),            // 24: blindfs.SiteCommand.Peer
+	(*SiteCommand_Volume)(nil),          // 25: blindfs.SiteCommand.Volume
+	(*SnapshotInfo)(nil),                // 26: blindfs.SnapshotInfo
+	(*SnapshotReference)(nil),           // 27: blindfs.SnapshotReference
+	(*ChangedKey)(nil),                  // 28: blindfs.ChangedKey
+	(*Inode)(nil),                       // 29: blindfs.Inode
+	(*VersionedValue)(nil),              // 30: blindfs.VersionedValue
+	(*OperationID)(nil),                 // 31: blindfs.OperationID
+	(*FileState)(nil),                   // 32: blindfs.FileState
+	(*Extent)(nil),                      // 33: blindfs.Extent
+	(*BlockRange)(nil),                  // 34: blindfs.BlockRange
 }
 var file_mirror_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Site.role:type_name -> blindfs.Site.Role
@@ -2298,42 +2527,45 @@ var file_mirror_proto_depIdxs = []int32{
 	3,  // 3: blindfs.CatalogPage.from:type_name -> blindfs.CatalogCursor
 	3,  // 4: blindfs.CatalogPage.to:type_name -> blindfs.CatalogCursor
 	4,  // 5: blindfs.CatalogPage.records:type_name -> blindfs.CatalogRecord
-	7,  // 6: blindfs.CatalogPage.volumes:type_name -> blindfs.MirroredVolume
-	25, // 7: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
-	25, // 8: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
-	22, // 9: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
-	7,  // 10: blindfs.ListMirroredVolumesResponse.volumes:type_name -> blindfs.MirroredVolume
-	23, // 11: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
-	24, // 12: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
-	24, // 13: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
-	24, // 14: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
-	23, // 15: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
-	6,  // 16: blindfs.SiteCommand.apply_catalog:type_name -> blindfs.CatalogPage
-	24, // 17: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
-	24, // 18: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
-	8,  // 19: blindfs.SiteCommand.report_progress:type_name -> blindfs.MirrorProgress
-	1,  // 20: blindfs.SiteResponse.site:type_name -> blindfs.Site
-	7,  // 21: blindfs.SiteResponse.volume:type_name -> blindfs.MirroredVolume
-	26, // 22: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
-	27, // 23: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
-	28, // 24: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
-	29, // 25: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
-	27, // 26: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
-	15, // 27: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
-	18, // 28: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
-	15, // 29: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
-	18, // 30: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
-	30, // 31: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
-	31, // 32: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
-	32, // 33: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
-	32, // 34: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
-	33, // 35: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
-	25, // 36: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	8,  // 6: blindfs.CatalogPage.volumes:type_name -> blindfs.MirroredVolume
+	6,  // 7: blindfs.CatalogPage.deletions:type_name -> blindfs.LoggedDeletions
+	26, // 8: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
+	26, // 9: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
+	26, // 10: blindfs.MirroredVolume.snapshots:type_name -> blindfs.SnapshotInfo
+	23, // 11: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
+	8,  // 12: blindfs.ListMirroredVolumesResponse.volumes:type_name -> blindfs.MirroredVolume
+	24, // 13: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
+	25, // 14: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 15: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 16: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
+	24, // 17: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
+	7,  // 18: blindfs.SiteCommand.apply_catalog:type_name -> blindfs.CatalogPage
+	25, // 19: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 20: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
+	9,  // 21: blindfs.SiteCommand.report_progress:type_name -> blindfs.MirrorProgress
+	6,  // 22: blindfs.SiteCommand.stage_deletions:type_name -> blindfs.LoggedDeletions
+	1,  // 23: blindfs.SiteResponse.site:type_name -> blindfs.Site
+	8,  // 24: blindfs.SiteResponse.volume:type_name -> blindfs.MirroredVolume
+	27, // 25: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
+	28, // 26: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
+	29, // 27: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
+	30, // 28: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
+	28, // 29: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
+	16, // 30: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
+	19, // 31: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
+	16, // 32: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
+	19, // 33: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
+	31, // 34: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
+	32, // 35: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
+	33, // 36: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
+	33, // 37: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
+	34, // 38: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
+	26, // 39: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_mirror_proto_init() }
@@ -2345,7 +2577,7 @@ func file_mirror_proto_init() {
 	file_file_proto_init()
 	file_namespace_proto_init()
 	file_snapshot_proto_init()
-	file_mirror_proto_msgTypes[10].OneofWrappers = []any{
+	file_mirror_proto_msgTypes[11].OneofWrappers = []any{
 		(*SiteCommand_AttachStandby)(nil),
 		(*SiteCommand_PrepareRound)(nil),
 		(*SiteCommand_AcknowledgeRound)(nil),
@@ -2361,6 +2593,7 @@ func file_mirror_proto_init() {
 		(*SiteCommand_ReportProgress)(nil),
 		(*SiteCommand_BeginPromotion)(nil),
 		(*SiteCommand_FinishPromotion)(nil),
+		(*SiteCommand_StageDeletions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2368,7 +2601,7 @@ func file_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mirror_proto_rawDesc), len(file_mirror_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

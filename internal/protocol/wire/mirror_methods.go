@@ -22,6 +22,9 @@ func (c *CatalogCursor) IsConsistent() bool {
 	return c != nil && len(c.ScanKey) == 0 && c.Position >= c.ConsistentPosition
 }
 
+// HasWholeCatalog reports whether a standby's tables are those of one instant, so that it can be promoted.
+func (s *Site) HasWholeCatalog() bool { return s.Catalog.IsConsistent() || s.IsStaging }
+
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ReadCatalogRequest) EstimateResponseMemory() int64 { return pageMemory }
 

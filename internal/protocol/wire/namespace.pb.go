@@ -157,6 +157,8 @@ type Inode struct {
 	TrashBlockCount uint64 `protobuf:"varint,83,opt,name=trash_block_count,json=trashBlockCount,proto3" json:"trash_block_count,omitempty"`
 	// With trash_block_count: the newest snapshot that lacked the inode, or 0. Only a later one retains its blocks.
 	TrashSnapshot uint64 `protobuf:"varint,85,opt,name=trash_snapshot,json=trashSnapshot,proto3" json:"trash_snapshot,omitempty"`
+	// From feature level 4 on: the change index at which an import last linked or unlinked the inode. Its earlier trash records are stale.
+	StaleTrashIndex uint64 `protobuf:"varint,140,opt,name=stale_trash_index,json=staleTrashIndex,proto3" json:"stale_trash_index,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -310,6 +312,13 @@ func (x *Inode) GetTrashBlockCount() uint64 {
 func (x *Inode) GetTrashSnapshot() uint64 {
 	if x != nil {
 		return x.TrashSnapshot
+	}
+	return 0
+}
+
+func (x *Inode) GetStaleTrashIndex() uint64 {
+	if x != nil {
+		return x.StaleTrashIndex
 	}
 	return 0
 }
@@ -3155,7 +3164,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x8e\b\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xbb\b\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3178,7 +3187,8 @@ const file_namespace_proto_rawDesc = "" +
 	"trashState\x12#\n" +
 	"\rtrash_version\x18R \x01(\x04R\ftrashVersion\x12*\n" +
 	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12%\n" +
-	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12\x16\n" +
+	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12+\n" +
+	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +

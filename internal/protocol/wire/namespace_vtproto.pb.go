@@ -50,6 +50,13 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StaleTrashIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleTrashIndex))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.GenerationBase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GenerationBase))
 		i--
@@ -2971,6 +2978,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.GenerationBase != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GenerationBase))
 	}
+	if m.StaleTrashIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleTrashIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4560,6 +4570,25 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GenerationBase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleTrashIndex", wireType)
+			}
+			m.StaleTrashIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleTrashIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

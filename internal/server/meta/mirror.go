@@ -42,6 +42,11 @@ func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *w
 	if err := namespace.ValidateImport(request); err != nil {
 		return nil, err
 	}
+	if request.MarksStaleTrash || request.FirstStaleTrashId != 0 || slices.ContainsFunc(request.Records, (*wire.TreeRecord).GetIsIncomplete) {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
+			return nil, err
+		}
+	}
 	target := s.getVolumeShard(request.Target.Volume)
 	if err := s.admitImport(ctx, request.Target, target); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -43,8 +44,12 @@ func applyCatalogPage(audited *auditWriter, site *wire.Site, page *wire.CatalogP
 			return isInPage
 		})
 	}
-	for _, record := range append(removed, page.Records...) {
-		importCatalogRecord(tx, record)
+	if records := slices.Concat(removed, page.Records); site.FeatureLevel < format.FeatureLevel4 {
+		for _, record := range records {
+			importCatalogRecord(tx, record)
+		}
+	} else if err := importCatalogPage(tx, site, page, records); err != nil {
+		return err
 	}
 	if len(page.RevokedAdministrators) > 0 {
 		revoked := readRevokedAdministrators(tx)
@@ -102,15 +107,24 @@ func isValidCatalogRecord(record *wire.CatalogRecord) bool {
 	return suffixSize > 0
 }
 
-func importCatalogRecord(tx kv.Writer, record *wire.CatalogRecord) {
-	key, previous := record.Key, tx.Get(record.Key)
-	var value []byte
-	if !record.IsDeleted {
-		value = append([]byte{}, record.Value...)
+// getRecordValue returns a copy, which is nil only if record deletes its key.
+func getRecordValue(record *wire.CatalogRecord) []byte {
+	if record.IsDeleted {
+		return nil
 	}
-	if (previous == nil) == (value == nil) && bytes.Equal(previous, value) {
+	return append([]byte{}, record.Value...)
+}
+
+func isRecordApplied(reader kv.Reader, record *wire.CatalogRecord) bool {
+	stored := reader.Get(record.Key)
+	return (stored == nil) == record.IsDeleted && (record.IsDeleted || bytes.Equal(stored, record.Value))
+}
+
+func importCatalogRecord(tx kv.Writer, record *wire.CatalogRecord) {
+	if isRecordApplied(tx, record) {
 		return
 	}
+	key, previous, value := record.Key, tx.Get(record.Key), getRecordValue(record)
 	var counted *counter
 	switch key[0] {
 	case prefixVolume:
@@ -134,7 +148,7 @@ func importCatalogRecord(tx kv.Writer, record *wire.CatalogRecord) {
 			appendAccessChange(tx, &wire.AccessChange{Volume: binary.BigEndian.Uint64(key[1:]), ExposedKeyEpoch: binary.BigEndian.Uint32(value)})
 		}
 	case prefixSnapshot:
-		counted, value = new(snapshotCount), importSnapshot(tx, key, previous, value)
+		counted, value = new(snapshotCount), importSnapshotAtLevel3(tx, key, previous, value)
 	case prefixDuePurge:
 		if serviceTimeKey := append([]byte{prefixDeletionServiceTime}, key[9:]...); value == nil {
 			tx.Delete(serviceTimeKey)
@@ -164,8 +178,8 @@ func importPurge(tx kv.Writer, volume uint64, previousName []byte) {
 	retireVolumeID(tx, volume)
 }
 
-// importSnapshot returns the record to store, or nil. Shards have cut the snapshots through the checkpoint, and never cut another of those.
-func importSnapshot(tx kv.Writer, key, previous, value []byte) []byte {
+// importSnapshotAtLevel3 returns the record to store, or nil. Shards have cut the snapshots through the checkpoint, and never cut another of those.
+func importSnapshotAtLevel3(tx kv.Writer, key, previous, value []byte) []byte {
 	volume := binary.BigEndian.Uint64(key[1:])
 	before, after, checkpoint := wire.DecodeStored[wire.SnapshotInfo](previous), wire.DecodeStored[wire.SnapshotInfo](value), loadMirrored(tx, volume).Checkpoint.GetId()
 	switch {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -37,6 +38,8 @@ func isLocalSnapshot(key, value []byte) bool {
 type catalogLogger struct {
 	kv.Writer
 	hasLogged bool
+	// logsDeletedIDs is not set in a fenced cluster, which removes a record to rename it.
+	logsDeletedIDs bool
 }
 
 // logCatalog returns tx, which it makes log its writes if the cluster is mirrored.
@@ -44,7 +47,7 @@ func logCatalog(tx kv.Writer, site *wire.Site) kv.Writer {
 	if site.PeerId == 0 || site.Role != wire.Site_PRIMARY && site.Role != wire.Site_FENCED {
 		return tx
 	}
-	return &catalogLogger{Writer: tx}
+	return &catalogLogger{Writer: tx, logsDeletedIDs: site.Role == wire.Site_PRIMARY && site.FeatureLevel >= format.FeatureLevel4}
 }
 
 // Set implements kv.Writer.
@@ -66,7 +69,27 @@ func (l *catalogLogger) Delete(key []byte) {
 
 func (l *catalogLogger) appendRecord(record *wire.CatalogRecord) {
 	record.IsFirst, l.hasLogged = !l.hasLogged, true
+	if l.logsDeletedIDs {
+		record.DeletedId = getDeletedID(l, record)
+	}
 	l.Writer.Set(encodeIDKey(prefixCatalogLog, catalogPosition.add(l.Writer, 1)), wire.MustMarshal(record))
+}
+
+// getDeletedID returns the ID of the snapshot that a write deletes from reader, or else of the legal hold that it releases, or 0.
+func getDeletedID(reader kv.Reader, write *wire.CatalogRecord) uint64 {
+	if write.Key[0] != prefixSnapshot {
+		return 0
+	}
+	before, after := wire.DecodeStored[wire.SnapshotInfo](reader.Get(write.Key)), wire.DecodeStored[wire.SnapshotInfo](getRecordValue(write))
+	switch {
+	case before == nil || before.IsLocal:
+		return 0
+	case before.Id != after.GetId():
+		return before.Id
+	case before.Hold.GetId() != after.GetHold().GetId():
+		return before.Hold.GetId()
+	}
+	return 0
 }
 
 // listRevocations returns the administrators that an entry of the access log revokes.
@@ -112,6 +135,9 @@ func (s *service) handleReadCatalog(ctx context.Context, _ rpc.Peer, request *wi
 		case len(cursor.ScanKey) > 0:
 			scanCatalog(reader, page, cursor.Position, cursor.ScanKey)
 		default:
+			if request.IncludesDeletions {
+				page.Deletions = &wire.LoggedDeletions{}
+			}
 			readCatalogLog(reader, page, end)
 		}
 		page.HasMore = len(page.To.ScanKey) > 0 || page.To.Position < end
@@ -150,6 +176,10 @@ func readCatalogLog(reader kv.Reader, page *wire.CatalogPage, end uint64) {
 			to.ConsistentPosition = max(to.ConsistentPosition, to.Position+1)
 			return
 		}
+		if record.DeletedId != 0 && page.Deletions != nil {
+			page.Deletions.Ids = append(page.Deletions.Ids, record.DeletedId)
+		}
+		record.DeletedId = 0 // The mirror forwards the page to a standby, which may refuse the field.
 		if size += len(value); record.Key[0] == prefixAccessChange {
 			page.RevokedAdministrators = append(page.RevokedAdministrators, listRevocations(record.Value)...)
 		} else {

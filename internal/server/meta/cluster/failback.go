@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -59,8 +61,8 @@ func (s *service) createUnmirroredSnapshot(ctx context.Context, peer rpc.Peer, v
 	return err
 }
 
-// keepChanges gives a volume of a former primary the checkpoint from which its standby was promoted. Its later snapshots
-// become local. If it lacks that checkpoint, the snapshot of its unmirrored changes takes the place.
+// keepChanges gives a volume of a former primary the checkpoint to which a promotion would roll it back. Its later snapshots
+// become local. If it lacks request.Checkpoint, the snapshot of its unmirrored changes is the checkpoint, or else the present one.
 func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume) error {
 	if site.Role != wire.Site_FENCED || site.IsPlanned {
 		return newRoleConflict(site)
@@ -83,12 +85,23 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 	} else if kept.IsDiverged = true; request.NeedsSnapshot {
 		kept.Checkpoint = findSnapshot(tx, request.Id, name)
 	}
+	lastMirroredID := request.Checkpoint
+	if site.FeatureLevel >= format.FeatureLevel4 {
+		lastMirroredID = max(lastMirroredID, request.SnapshotFloor)
+		if kept.Checkpoint = cmp.Or(kept.Checkpoint, loadMirrored(tx, request.Id).Checkpoint); kept.Checkpoint.GetIsLocal() {
+			local := kept.Checkpoint
+			kept.Checkpoint = &wire.SnapshotInfo{Id: local.Id}                               // It is no instant of the successor.
+			if storeMirrored(tx, request.Id, kept); request.IsForked && local.Name == name { // Members could not decrypt it.
+				unpublishSnapshot(tx, request.Id, local)
+			}
+		}
+	}
 	storeMirrored(tx, request.Id, kept)
 	if request.IsForked { // The snapshot of the finished backup would last as long as the mirror's session.
 		discardTemporarySnapshots(tx, request.Id)
 	}
 	for _, info := range published {
-		switch isLater := info.Id > request.Checkpoint; {
+		switch isLater := info.Id > lastMirroredID; {
 		case info.IsLocal:
 		case isLater && request.IsForked && info.Hold == nil:
 			unpublishSnapshot(tx, request.Id, info)

@@ -165,7 +165,7 @@ func (s *service) cutRound(ctx context.Context, request *wire.SiteCommand_Volume
 	return err
 }
 
-func commitRound(tx kv.Writer, request *wire.SiteCommand_Volume) error {
+func commitRound(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume) error {
 	mirrored, id := loadMirrored(tx, request.GetId()), request.GetSnapshot().GetId()
 	if mirrored.Checkpoint.GetId() == id {
 		return nil // The request is a duplicate.
@@ -173,9 +173,17 @@ func commitRound(tx kv.Writer, request *wire.SiteCommand_Volume) error {
 	if !containsSnapshot(mirrored.Pending, id) {
 		return errcode.New(errcode.Conflict, "volume %016x has no round for snapshot %d", request.Id, id)
 	}
-	forgetUncutSnapshots(tx, request.Id, mirrored.Checkpoint.GetId(), id)
+	forgetUncutSnapshots(tx, request.Id, getCutBound(site, mirrored), id)
 	storeMirrored(tx, request.Id, &wire.MirroredVolume{Checkpoint: mirrored.Pending[0], ReportCount: loadProgress(tx).ReportCount})
 	return nil
+}
+
+// getCutBound returns the ID through which a standby has cut each snapshot that it publishes, and will cut no other.
+func getCutBound(site *wire.Site, mirrored *wire.MirroredVolume) uint64 {
+	if site.FeatureLevel < format.FeatureLevel4 {
+		return mirrored.Checkpoint.GetId()
+	}
+	return max(mirrored.Checkpoint.GetId(), site.SnapshotFloor)
 }
 
 // forgetUncutSnapshots unpublishes the primary's snapshots between two IDs, which this cluster will never cut.
@@ -249,8 +257,20 @@ func (s *service) handleListMirroredVolumes(ctx context.Context, _ rpc.Peer, req
 	response := &wire.ListMirroredVolumesResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
 		response.Volumes = ListMirroredVolumes(reader, request.After)
-		for _, volume := range response.Volumes {
-			volume.HasLocalHold = slices.ContainsFunc(listSnapshots(reader, volume.Id), func(info *wire.SnapshotInfo) bool { return info.IsLocal && info.Hold != nil })
+		size := 0
+		for index, volume := range response.Volumes {
+			for _, info := range listSnapshots(reader, volume.Id) {
+				if volume.HasLocalHold = volume.HasLocalHold || info.IsLocal && info.Hold != nil; info.IsLocal {
+					info.Name = ""
+				}
+				if request.IncludesSnapshots {
+					volume.Snapshots = append(volume.Snapshots, &wire.SnapshotInfo{Id: info.Id, Name: info.Name})
+				}
+			}
+			if size += volume.SizeVT(); request.IncludesSnapshots && size >= catalogPageSize {
+				response.Volumes = response.Volumes[:index+1]
+				break
+			}
 		}
 		return nil
 	})

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -15,14 +16,30 @@ func beginPromotion(tx kv.Writer, site *wire.Site, isPlanned bool, session uint6
 	case site.Role == wire.Site_PROMOTING:
 	case site.Role != wire.Site_STANDBY:
 		return newRoleConflict(site)
-	case !site.Catalog.IsConsistent():
+	case !site.HasWholeCatalog():
 		return errcode.New(errcode.InvalidArgument, "the standby has not got a whole list of volumes and members from its primary yet")
 	case isPlanned && site.OwnerSession != session:
 		return checkOwner(site, wire.Site_STANDBY, session)
 	default:
 		site.Role, site.Epoch, site.IsPlanned = wire.Site_PROMOTING, site.Epoch+1, isPlanned
+		if site.FeatureLevel >= format.FeatureLevel4 {
+			adoptLocalCheckpoints(tx)
+		}
 	}
 	return takeOwnership(tx, site, session)
+}
+
+// adoptLocalCheckpoints gives each volume without a checkpoint its newest local snapshot as one, so that no promotion
+// purges a volume that was whole here. Only a failback by a mirror of feature level 3 leaves such a volume.
+func adoptLocalCheckpoints(tx kv.Writer) {
+	for _, id := range listMirroredIDs(tx) {
+		if mirrored := loadMirrored(tx, id); mirrored.Checkpoint == nil {
+			if local := slices.DeleteFunc(listSnapshots(tx, id), func(info *wire.SnapshotInfo) bool { return !info.IsLocal }); len(local) > 0 {
+				mirrored.Checkpoint, mirrored.IsDiverged = &wire.SnapshotInfo{Id: local[len(local)-1].Id}, true
+				storeMirrored(tx, id, mirrored)
+			}
+		}
+	}
 }
 
 // finishPromotion follows the rollback of every unfinished round. It also makes a fenced cluster the primary again.
@@ -45,12 +62,12 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 	for _, key := range listKeys(tx, []byte{prefixVolume}) {
 		volume := wire.DecodeStored[wire.Volume](tx.Get(key))
 		mirrored := loadMirrored(tx, volume.Id)
-		if !isFenced {
+		if !isFenced && !site.HasOwnCatalog {
 			if mirrored.Checkpoint == nil && len(volume.GroupKey) == 0 {
 				purgeIncomplete(tx, volume)
 				continue
 			}
-			forgetUncutSnapshots(tx, volume.Id, mirrored.Checkpoint.GetId(), math.MaxUint64)
+			forgetUncutSnapshots(tx, volume.Id, getCutBound(site, mirrored), math.MaxUint64)
 			mirrored.Pending = nil
 		}
 		mirrored.IsDiverged, mirrored.IsForked = false, false
@@ -62,6 +79,7 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 	if !isFenced {
 		trimCatalogLog(tx, site, catalogPosition.add(tx, 1), catalogPosition.get(tx))
 	}
+	endStaging(tx, site)
 	startRepair(tx)
 	site.Role, site.Epoch, site.OwnerSession = wire.Site_PRIMARY, epoch, 0
 	return nil

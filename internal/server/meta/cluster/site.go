@@ -81,6 +81,7 @@ func checkSource(site *wire.Site) error {
 func applySiteCommand(tx *auditWriter, command *wire.SiteCommand) error {
 	site := GetSite(tx)
 	previousRole := site.Role
+	site.FeatureLevel = max(site.FeatureLevel, command.FeatureLevel)
 	if err := changeSite(tx, site, command); err != nil {
 		return err
 	}
@@ -136,10 +137,13 @@ func changeStandby(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) 
 	switch command := request.Command.(type) {
 	case *wire.SiteCommand_ApplyCatalog:
 		return applyCatalogPage(tx, site, command.ApplyCatalog)
+	case *wire.SiteCommand_StageDeletions:
+		stageDeletions(tx, command.StageDeletions.GetIds())
+		return nil
 	case *wire.SiteCommand_BeginRound:
 		return beginRound(tx, site, command.BeginRound)
 	case *wire.SiteCommand_CommitRound:
-		return commitRound(tx, command.CommitRound)
+		return commitRound(tx, site, command.CommitRound)
 	case *wire.SiteCommand_ReportProgress:
 		return reportProgress(tx, command.ReportProgress)
 	}
@@ -185,13 +189,16 @@ func followPrimary(tx kv.Writer, site *wire.Site, primary *wire.SiteCommand_Peer
 	if err := validatePeer(primary); err != nil {
 		return err
 	}
-	isEmpty := site.Role == wire.Site_PRIMARY && site.Epoch == 0 && site.PeerId == 0 && volumeCount.get(tx) == 0
+	isEmpty := site.Role == wire.Site_PRIMARY && site.Epoch == 0 && site.PeerId == 0 && volumeCount.get(tx) == 0 &&
+		(site.FeatureLevel < format.FeatureLevel4 || !isUsed(tx))
 	switch {
 	case !isEmpty && site.PeerId != primary.Id:
 		return errcode.New(errcode.InvalidArgument, "the standby has volumes that are not from this primary, expected an empty cluster")
 	case isEmpty || site.Role == wire.Site_FENCED && site.Epoch == primary.Epoch && !site.IsPlanned:
 		site.Catalog, site.IsPlanned, site.SnapshotFloor = nil, false, snapshotSequence.get(tx)
 		site.PairedPeerRecoveryNumber, site.PairedRecoveryNumber = primary.RecoveryNumber, getRecoveryNumber(tx)
+		site.HasOwnCatalog = !isEmpty && site.FeatureLevel >= format.FeatureLevel4
+		site.IsStaging = site.HasOwnCatalog
 		tx.Delete([]byte{prefixMirrorProgress})
 	case site.Role != wire.Site_STANDBY || site.Epoch > primary.Epoch:
 		return newRoleConflict(site)
@@ -207,6 +214,16 @@ func followPrimary(tx kv.Writer, site *wire.Site, primary *wire.SiteCommand_Peer
 	site.PeerHeldVolumes = primary.HeldVolumes
 	auditSequence.raise(tx, format.GetSiteBase(site.Epoch+1)) // The primary's entries keep their numbers.
 	return nil
+}
+
+// isUsed reports whether the cluster has had a volume or a snapshot, whose IDs and audit entries would collide with a primary's.
+func isUsed(reader kv.Reader) bool {
+	isFound := snapshotSequence.get(reader) > 0
+	scanPrefix(reader, []byte{prefixVolumeName}, nil, func(_, _ []byte) bool {
+		isFound = true
+		return false
+	})
+	return isFound
 }
 
 func takeOwnership(tx kv.Writer, site *wire.Site, session uint64) error {
@@ -225,7 +242,7 @@ func takeOwnership(tx kv.Writer, site *wire.Site, session uint64) error {
 func (s *service) describeSite(reader kv.Reader) *wire.Site {
 	site := GetSite(reader)
 	site.ClusterId, site.RecoveryNumber, site.VolumeCount = s.node.GetClusterID(), getRecoveryNumber(reader), volumeCount.get(reader)
-	site.TimeNs = s.config.WallClock().UnixNano()
+	site.TimeNs, site.IsUsed = s.config.WallClock().UnixNano(), isUsed(reader)
 	return site
 }
 
@@ -270,6 +287,13 @@ func (s *service) handleChangeSite(ctx context.Context, peer rpc.Peer, command *
 
 // prepareSiteCommand authorizes command, and cuts the snapshot that it records.
 func (s *service) prepareSiteCommand(ctx context.Context, peer rpc.Peer, command *wire.SiteCommand) error {
+	if command.FeatureLevel = 0; s.features.HasLevel(format.FeatureLevel4) {
+		command.FeatureLevel = format.FeatureLevel4
+	} else if command.GetStageDeletions() != nil {
+		return errcode.New(errcode.UnsupportedVersion, "stage_deletions needs feature level %d; upgrade every metadata server", format.FeatureLevel4)
+	} else if page := command.GetApplyCatalog(); page != nil {
+		page.Deletions = nil
+	}
 	if err := s.authorizeOverwrite(ctx, command); err != nil {
 		return err
 	}

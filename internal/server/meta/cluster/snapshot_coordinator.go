@@ -168,7 +168,12 @@ func (s *service) runSnapshotJobs(ctx context.Context, list func(kv.Reader) []sn
 func (s *service) listDueDrops(reader kv.Reader) (jobs []snapshotJob) {
 	scanPrefix(reader, []byte{prefixPendingSnapshot}, nil, func(_, value []byte) bool {
 		if pending := wire.DecodeStored[wire.PendingSnapshot](value); pending.Discarded {
-			jobs = append(jobs, func(ctx context.Context) error { return s.dropBatch(ctx, pending) })
+			// A failback at feature level 3 can have left two records with one ID, of which the other may have a hold.
+			if id := pending.Info.Id; !format.IsHiddenSnapshot(id) && containsSnapshot(listSnapshots(reader, pending.Volume), id) {
+				jobs = append(jobs, func(ctx context.Context) error { return s.proposeForget(ctx, id) })
+			} else {
+				jobs = append(jobs, func(ctx context.Context) error { return s.dropBatch(ctx, pending) })
+			}
 		} else if s.hasExpired(reader, pending) {
 			jobs = append(jobs, func(ctx context.Context) error { return s.proposeDiscard(ctx, pending.Info.Id) })
 		}
@@ -191,7 +196,12 @@ func (s *service) dropBatch(ctx context.Context, pending *wire.PendingSnapshot) 
 	defer cancel()
 	more, err := s.stepShards(ctx, pending.Volume, pending.Info.Id, wire.SnapshotStep_DROP)
 	if err == nil && !more {
-		_, err = s.proposeSnapshotCommand(ctx, rpc.NoMutation, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Forget{Forget: pending.Info.Id}})
+		err = s.proposeForget(ctx, pending.Info.Id)
 	}
+	return err
+}
+
+func (s *service) proposeForget(ctx context.Context, id uint64) error {
+	_, err := s.proposeSnapshotCommand(ctx, rpc.NoMutation, "", &wire.SnapshotCommand{Command: &wire.SnapshotCommand_Forget{Forget: id}})
 	return err
 }

@@ -195,11 +195,15 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 			status.MovingGroups++
 		}
 		var fragmentCount, missingCount uint64
-		isReported := false
+		isReported, isComplete := false, false
 		for _, server := range placement.ListHolders(group) {
 			nodes[server].GroupCount++
 			state := replicas[replica{server, uint32(index)}]
 			fragmentCount, isReported = max(fragmentCount, state.GetFragmentCount()), isReported || state != nil
+			isComplete = isComplete || state.GetReconciled() && state.MissingCount == 0 && reports[server].Problem == ""
+		}
+		if !isComplete {
+			status.IncompleteGroups++
 		}
 		if !isReported {
 			fragmentCount = 1 // The count is unknown, and 0 would claim that nothing is at risk.

@@ -43,7 +43,7 @@ func (t treeReader) exportInode(file []byte) *wire.InodeView {
 // clearUnexportedFields removes what a backup does not store. TrashState is zero in an inode with links.
 func clearUnexportedFields(inode *wire.Inode) {
 	inode.MinContents, inode.IsFromSpare = nil, false
-	inode.TrashCount, inode.TrashVersion, inode.AdditionIndex, inode.GenerationBase = 0, 0, 0, 0
+	inode.TrashCount, inode.TrashVersion, inode.AdditionIndex, inode.GenerationBase, inode.StaleTrashIndex = 0, 0, 0, 0, 0
 }
 
 func (t treeReader) exportPage(request *wire.ExportDirectoryRequest) (*wire.ExportDirectoryResponse, error) {

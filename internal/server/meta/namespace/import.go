@@ -6,6 +6,7 @@ package namespace
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -65,6 +66,7 @@ func ExportRecords(live kv.Reader, request *wire.ExportRecordsRequest) (*wire.Ex
 		} else if view := t.exportInode(key.File); view.Inode.GetLinkCount() > 0 {
 			previous := FindInode(base, volume, file)
 			record.Inode, record.ExtendedAttributes, record.WasUnlinked = view.Inode, view.ExtendedAttributes, previous != nil && previous.LinkCount == 0
+			record.Inode.MinContents = t.findInode(file).GetMinContents()
 		}
 		if response.Records, size = append(response.Records, record), size+record.SizeVT(); size >= exportPageBytes {
 			break
@@ -115,15 +117,40 @@ func ImportRecords(tx kv.Writer, entry consensus.Entry, request *wire.ImportReco
 		}
 		response.HasTrash, response.HasGarbage = len(ids) == cleanupBatchSize, t.mayHaveAnyTombstone()
 	}
-	return response, t.importRecords(request)
+	if request.FirstStaleTrashId != 0 {
+		var err error
+		if response.NextTrashId, err = t.purgeStaleTrash(request.FirstStaleTrashId); err != nil {
+			return nil, err
+		}
+	}
+	return response, t.importRecords(request, response)
 }
 
-func (t treeWriter) importRecords(request *wire.ImportRecordsRequest) error {
+// purgeStaleTrash erases the stale records of one page, and returns the first ID of the next, or 0. Such a record would
+// restore contents that the primary has changed since, or a directory that has its name again.
+func (t treeWriter) purgeStaleTrash(firstID uint64) (nextID uint64, err error) {
+	var ids []uint64
+	records := t.scanTrash(max(firstID, t.loadTrashSummary().FirstId), cleanupBatchSize)
+	for _, record := range records {
+		if record.ChangeIndex < t.findInode(format.FileID(record.Child)).GetStaleTrashIndex() {
+			ids = append(ids, record.Id)
+		}
+	}
+	if len(records) == cleanupBatchSize {
+		nextID = records[len(records)-1].Id + 1
+	}
+	return nextID, t.purgeTrash(ids)
+}
+
+func (t treeWriter) importRecords(request *wire.ImportRecordsRequest, response *wire.ImportRecordsResponse) error {
 	for _, record := range request.Records {
 		file := format.FileID(record.Key.File)
 		if len(record.Key.NameHash) == 0 {
 			if err := t.importInode(file, record, request); err != nil {
 				return err
+			}
+			if inode := t.findInode(file); inode.GetTrashCount() > 0 && inode.StaleTrashIndex > 0 {
+				response.HasStaleTrash = true
 			}
 		} else if key, value := append(t.encodeKey(prefixEntry, file), record.Key.NameHash...), record.Key.Entry; value != nil {
 			t.tx.Set(key, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
@@ -137,6 +164,9 @@ func (t treeWriter) importRecords(request *wire.ImportRecordsRequest) error {
 // importInode leaves the deletion of an inode and its contents to the orphan queue, unless request.DeletesAtOnce is set.
 func (t treeWriter) importInode(file format.FileID, record *wire.TreeRecord, request *wire.ImportRecordsRequest) error {
 	local, exported := t.findInode(file), record.Inode
+	if request.MarksStaleTrash && local.GetTrashCount() > 0 && (local.LinkCount == 0) != (exported.GetLinkCount() == 0) {
+		local.StaleTrashIndex = t.getChangeIndex()
+	}
 	if exported.GetLinkCount() == 0 {
 		if local.GetLinkCount() > 0 && file != format.RootID {
 			local.LinkCount, local.EntryCount, local.SubdirectoryCount = 0, 0, 0
@@ -153,12 +183,17 @@ func (t treeWriter) importInode(file format.FileID, record *wire.TreeRecord, req
 	if local != nil {
 		t.setTrashBlockCount(local, 0)
 	}
+	var minContents *wire.ContentsVersion
+	if record.IsIncomplete { // No contents include this version.
+		minContents = &wire.ContentsVersion{Generation: math.MaxUint64}
+	}
 	storeInode(t.tx, address{t.volume, file}, &wire.Inode{
 		Type: exported.Type, LinkCount: exported.LinkCount, Attributes: exported.Attributes, ChangeIndex: t.getChangeIndex(),
 		CreateTimeNs: exported.CreateTimeNs, ChangeTimeNs: exported.ChangeTimeNs, ModifyTimeNs: exported.ModifyTimeNs,
 		Parent: exported.Parent, EntryCount: exported.EntryCount, SubdirectoryCount: exported.SubdirectoryCount,
 		Generation: exported.Generation, GenerationBase: request.Target.GenerationBase, AdditionIndex: t.getChangeIndex(),
 		HoldCount: local.GetHoldCount(), TrashCount: local.GetTrashCount(), TrashVersion: local.GetTrashVersion(),
+		StaleTrashIndex: local.GetStaleTrashIndex(), MinContents: minContents,
 	})
 	if key := t.encodeKey(prefixExtendedAttributes, file); record.ExtendedAttributes != nil {
 		t.tx.Set(key, wire.MustMarshal(record.ExtendedAttributes))

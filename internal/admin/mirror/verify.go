@@ -1,0 +1,172 @@
+package mirror
+
+// A switch compares the clusters before it fences the primary. It reads every inode, entry and block map, but no block.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const (
+	// reconciliationTimeout bounds the wait for storage servers of the standby that have yet to fetch or check their blocks.
+	reconciliationTimeout = 30 * time.Second
+	// maxNamedDifferences bounds the error message. The log has all.
+	maxNamedDifferences = 5
+)
+
+var errDifferent = errors.New("the standby's copy differs")
+
+// verifyStandby follows catchUp. It fails if the standby lacks anything that the primary had at the checkpoints, unless the options allow that.
+func (m *mirror) verifyStandby(ctx context.Context) error {
+	// The standby is listed first, so a snapshot that is deleted meanwhile is no difference.
+	copies, err := listVolumes(ctx, m.standby, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
+	sources, sourcesErr := listVolumes(ctx, m.primary, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
+	if err := cmp.Or(err, sourcesErr); err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var differences []string
+	sourcesByID := indexByID(sources)
+	err = session.RunWithConcurrency(ctx, volumeConcurrency, copies, func(ctx context.Context, copied *wire.MirroredVolume) error {
+		source := sourcesByID[copied.Id]
+		if source == nil || copied.Checkpoint == nil || chain.IsGroupName(copied.Name) {
+			return nil // It was purged or created since catchUp.
+		}
+		found, err := m.compareVolume(ctx, source, copied)
+		if err != nil {
+			return fmt.Errorf("compare volume %q: %w", source.Name, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, difference := range found {
+			differences = append(differences, fmt.Sprintf("volume %q: %s", source.Name, difference))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(differences)
+	if count, err := m.countIncompleteGroups(ctx); err != nil {
+		return err
+	} else if count > 0 {
+		differences = append(differences, fmt.Sprintf("no storage server of the standby is known to have every block of %d placement groups", count))
+	}
+	for _, difference := range differences {
+		m.options.Logger.Warn("the clusters differ", "difference", difference)
+	}
+	if len(differences) == 0 || m.options.AllowsDifferences {
+		return nil
+	}
+	return errcode.New(errcode.InvalidArgument,
+		"the clusters have %d differences, so the standby is not promoted (%s); remove those snapshots or damaged files, mirror to an empty standby, or add --allow-differences",
+		len(differences), strings.Join(differences[:min(len(differences), maxNamedDifferences)], "; "))
+}
+
+// countIncompleteGroups returns the standby's wire.ClusterStatus.IncompleteGroups, as soon as that is 0 or else after reconciliationTimeout.
+func (m *mirror) countIncompleteGroups(ctx context.Context) (uint32, error) {
+	for deadline := time.Now().Add(reconciliationTimeout); ; {
+		status, err := session.CallCluster(ctx, m.standby.Client, wire.GetStatus, &wire.Empty{})
+		if err != nil || status.IncompleteGroups == 0 || time.Now().After(deadline) {
+			return status.GetIncompleteGroups(), err
+		}
+		if err := periodic.Sleep(ctx, garbagePollInterval); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// compareVolume describes each snapshot that the standby will never have, and the first file that differs.
+func (m *mirror) compareVolume(ctx context.Context, source, copied *wire.MirroredVolume) (differences []string, err error) {
+	for _, info := range source.Snapshots {
+		if info.Name == "" || info.Id > copied.Checkpoint.Id {
+			continue // It is local, or awaits its round.
+		}
+		isCopied := slices.ContainsFunc(copied.Snapshots, func(other *wire.SnapshotInfo) bool { return other.Id == info.Id })
+		if isCopied && m.site.RecoveryNumber > 0 {
+			if isCopied, err = hasSnapshot(ctx, source.Id, info.Id, m.standby); err != nil {
+				return nil, err
+			}
+		}
+		if !isCopied {
+			differences = append(differences, fmt.Sprintf("only the primary has snapshot %q", info.Name))
+		}
+	}
+	r := &round{source: m.primary, standby: m.standby, limits: m.limits, snapshot: copied.Checkpoint.Id, target: &wire.ImportTarget{Volume: source.Id}}
+	err = r.visitBatches(ctx, m.primary, r.snapshot, func(ctx context.Context, keys []*wire.ChangedKey) error {
+		return r.compareBatch(ctx, keys, r.compareFile)
+	})
+	if err == nil { // This finds the keys that only the standby has.
+		err = r.visitBatches(ctx, m.standby, 0, func(ctx context.Context, keys []*wire.ChangedKey) error {
+			return r.compareBatch(ctx, keys, func(context.Context, *wire.TreeRecord) error { return nil })
+		})
+	}
+	if errors.Is(err, errDifferent) {
+		return append(differences, err.Error()), nil
+	}
+	return differences, err
+}
+
+// compareBatch fails with errDifferent unless the standby's live volume has the records of keys as the round's snapshot has them.
+func (r *round) compareBatch(ctx context.Context, keys []*wire.ChangedKey, compareFile func(context.Context, *wire.TreeRecord) error) error {
+	for len(keys) > 0 {
+		expected, err := r.exportRecords(ctx, r.source, r.snapshot, keys)
+		if err != nil {
+			return err
+		}
+		actual, err := r.exportRecords(ctx, r.standby, 0, keys[:len(expected)])
+		if err != nil {
+			return err
+		}
+		for index, record := range actual {
+			if !proto.Equal(selectImportedFields(expected[index]), selectImportedFields(record)) {
+				return fmt.Errorf("inode %x or an entry of it: %w", record.Key.GetFile(), errDifferent)
+			}
+		}
+		if err := visitFiles(ctx, expected[:len(actual)], compareFile); err != nil {
+			return err
+		}
+		keys = keys[len(actual):]
+	}
+	return nil
+}
+
+// selectImportedFields returns a copy of record without the fields that each cluster keeps for itself.
+func selectImportedFields(record *wire.TreeRecord) *wire.TreeRecord {
+	selected := &wire.TreeRecord{Key: &wire.ChangedKey{}, ExtendedAttributes: record.ExtendedAttributes}
+	if entry := record.Key.GetEntry(); entry != nil {
+		selected.Key.Entry = &wire.EntryValue{Child: entry.Child, SealedName: entry.SealedName}
+	}
+	if i := record.Inode; i != nil {
+		selected.Inode = &wire.Inode{
+			Type: i.Type, LinkCount: i.LinkCount, Attributes: i.Attributes, CreateTimeNs: i.CreateTimeNs, ChangeTimeNs: i.ChangeTimeNs, ModifyTimeNs: i.ModifyTimeNs,
+			Parent: i.Parent, EntryCount: i.EntryCount, SubdirectoryCount: i.SubdirectoryCount, Generation: i.Generation,
+		}
+	}
+	return selected
+}
+
+// compareFile fails with errDifferent if a round would change the standby's contents of a file.
+func (r *round) compareFile(ctx context.Context, record *wire.TreeRecord) error {
+	if err := r.limits.files.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.limits.files.Release(1)
+	f := &fileCopy{round: r, file: format.FileID(record.Key.File)}
+	return f.visitDifferences(ctx, func(*wire.ImportWindowRequest) error { return errDifferent })
+}
