@@ -64,6 +64,9 @@ type Gate struct {
 	renewals         singleflight.Group
 	// siteRole is the wire.Site_Role of the newest current answer.
 	siteRole atomic.Int32
+	// promotionTime is when siteRole became PRIMARY, or the zero time if it has had no other value. It is nil otherwise,
+	// and before the first answer.
+	promotionTime atomic.Pointer[time.Time]
 
 	roles                 sync.Map // membership -> wire.Role
 	keyEpochs             sync.Map // volume ID -> uint32
@@ -353,7 +356,7 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	if answer.Version != g.version.Load() {
 		return false
 	}
-	g.siteRole.Store(int32(answer.SiteRole))
+	g.recordSiteRole(answer.SiteRole)
 	if answer.Enrolled {
 		g.storeFact(&g.roles, membership{query.Principal, 0}, wire.Role_NONE)
 	}

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"time"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -16,6 +18,26 @@ func CheckPrimary(role wire.Site_Role) error {
 		return errcode.New(errcode.PermissionDenied, "this cluster is fenced, because its standby takes over; put that cluster's servers in meta_addresses")
 	}
 	return errcode.New(errcode.PermissionDenied, "this cluster is a standby; use its primary, or run 'blindfs mirror promote'")
+}
+
+// recordSiteRole requires the gate's mutex.
+func (g *Gate) recordSiteRole(role wire.Site_Role) {
+	switch {
+	case role != wire.Site_PRIMARY:
+		g.promotionTime.Store(nil)
+	case wire.Site_Role(g.siteRole.Load()) != wire.Site_PRIMARY:
+		g.promotionTime.Store(new(time.Now()))
+	case g.promotionTime.Load() == nil:
+		g.promotionTime.Store(new(time.Time))
+	}
+	g.siteRole.Store(int32(role))
+}
+
+// IsPrimarySince reports whether the gate has admitted requests only as a primary's from startTime on. It is false for
+// the zero time, and before the first answer.
+func (g *Gate) IsPrimarySince(startTime time.Time) bool {
+	promotionTime := g.promotionTime.Load()
+	return promotionTime != nil && promotionTime.Before(startTime)
 }
 
 // checkSiteRole admits no member to a cluster that is not a primary. An administrator can back up a fenced one, and use a

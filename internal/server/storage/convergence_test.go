@@ -319,7 +319,7 @@ func TestBlockSupersededBeforeFeedStartsIsDeleted(t *testing.T) {
 		follower.lock.Release(1)
 		garbage, err := server.findGarbage(c.Context(), []fragment.Info{listed}, fragment.Erase)
 		require.NoError(c, err)
-		require.NoError(c, server.scheduleDeletions(garbage))
+		require.NoError(c, server.scheduleDeletions(garbage, time.Now()))
 		c.requireBlockCount(2)
 	})
 }

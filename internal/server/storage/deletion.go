@@ -37,6 +37,8 @@ type deletionBatch struct {
 	byteCount  int64 // of the blocks that are stored, and that no earlier change deletes
 	isResolved bool
 	pushTime   time.Time
+	// decisionTime precedes the shard's decision that the blocks are garbage. It is zero if that is of any age.
+	decisionTime time.Time
 }
 
 // pop removes the oldest batch if it has waited for delay, or if the queue holds more than maxChanges.
@@ -91,7 +93,7 @@ func (queue *deletionQueue) visitChanges(visit func(*fragment.Change)) {
 func (queue *deletionQueue) listGroup(group uint32) map[fragment.Key]fragment.Bitmap {
 	queued := map[fragment.Key]fragment.Bitmap{}
 	queue.visitChanges(func(change *fragment.Change) {
-		if change.Key.Group == group && change.Operation == (fragment.Operation{}) {
+		if change.Key.Group == group && !change.IsConditional {
 			queued[change.Key] = queued[change.Key].Or(change.Blocks)
 		}
 	})
@@ -123,7 +125,7 @@ func (queue *deletionQueue) countUnqueuedBytes(changes []fragment.Change) (byteC
 }
 
 // scheduleDeletions queues the garbage that a reconciliation has found.
-func (s *Server) scheduleDeletions(changes []fragment.Change) error {
+func (s *Server) scheduleDeletions(changes []fragment.Change, decisionTime time.Time) error {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -136,11 +138,11 @@ func (s *Server) scheduleDeletions(changes []fragment.Change) error {
 	for key, blocks := range queue.subtractQueued(changes) {
 		inspections = append(inspections, fragment.Change{Kind: fragment.Inspect, Key: key, Blocks: blocks})
 	}
-	return s.pushDeletions(deletionBatch{changes: changes, isResolved: true, byteCount: s.countStoredBytes(inspections)})
+	return s.pushDeletions(deletionBatch{changes: changes, isResolved: true, decisionTime: decisionTime, byteCount: s.countStoredBytes(inspections)})
 }
 
 // scheduleFeedDeletions queues the deletions that a feed has named.
-func (s *Server) scheduleFeedDeletions(changes []fragment.Change) error {
+func (s *Server) scheduleFeedDeletions(changes []fragment.Change, decisionTime time.Time) error {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -149,16 +151,16 @@ func (s *Server) scheduleFeedDeletions(changes []fragment.Change) error {
 		return err
 	}
 	defer queue.resolveLock.Release(1)
-	inspections := make([]fragment.Change, len(changes))
+	inspections, isFinal := make([]fragment.Change, len(changes)), s.gate.IsPrimarySince(decisionTime)
 	queue.mutex.Lock()
 	for index, change := range changes {
 		inspections[index] = fragment.Change{Kind: fragment.Inspect, Key: change.Key, Blocks: change.Blocks.AndNot(queue.resolved[change.Key])}
-		if change.Kind == fragment.Delete {
+		if change.Kind == fragment.Delete && isFinal {
 			inspections[index].Kind = fragment.Supersede
 		}
 	}
 	queue.mutex.Unlock()
-	return s.pushDeletions(deletionBatch{changes: changes, byteCount: s.countStoredBytes(inspections)})
+	return s.pushDeletions(deletionBatch{changes: changes, decisionTime: decisionTime, byteCount: s.countStoredBytes(inspections)})
 }
 
 func (s *Server) countStoredBytes(inspections []fragment.Change) (byteCount int64) {
@@ -218,12 +220,28 @@ func (s *Server) applyDueBatch(ctx context.Context, maxBytes int64) (found bool,
 		return false, nil
 	}
 	queue.appliedCount++
-	_, err = s.store.Apply(batch.changes)
+	err = s.applyDeletions(batch.changes, batch.decisionTime)
 	queue.byteCount.Add(-batch.byteCount)
 	if err != nil {
 		s.groups.markUnreconciled(s.assignment.Load().heldGroups...)
 	}
 	return true, err
+}
+
+// applyDeletions removes only copies that are older than the shard's decision. A cluster that is not a primary stores a
+// write ID again, after a restore from the trash or in a rollback. So unless it has been a primary since decisionTime, the
+// blocks only become unconfirmed. resolveOrphans then asks the shard about the copy that is stored, with its operation.
+func (s *Server) applyDeletions(changes []fragment.Change, decisionTime time.Time) error {
+	if !s.gate.IsPrimarySince(decisionTime) {
+		changes = slices.Clone(changes)
+		for index := range changes {
+			if !changes[index].IsConditional {
+				changes[index].Kind = fragment.Unconfirm
+			}
+		}
+	}
+	_, err := s.store.Apply(changes)
+	return err
 }
 
 // confirmResolved applies confirmations that were resolved after pushCount batches had been queued. It

@@ -25,9 +25,11 @@ type follower struct {
 	started chan struct{}
 	// stopped is closed once the assignment no longer has this follower.
 	stopped   chan struct{}
-	lock      *semaphore.Weighted // guards isStarted
+	lock      *semaphore.Weighted // guards isStarted and endTime
 	isStarted bool
-	cursor    atomic.Uint64 // written with lock and Server.feedLock held
+	// endTime precedes every change after the cursor. It is zero until the cursor has first reached the end of the feed.
+	endTime time.Time
+	cursor  atomic.Uint64 // written with lock and Server.feedLock held
 	// isFailing is set while the last request for changes has failed.
 	isFailing atomic.Bool
 	// isWatchable is set while the last request has reached the end of the feed. isPolled is set during a background followFeed.
@@ -105,7 +107,7 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 	}
 	defer f.lock.Release(1)
 	for endIndex := uint64(noCursor); ; {
-		current := s.assignment.Load()
+		current, requestTime := s.assignment.Load(), time.Now()
 		if !slices.Contains(current.followers, f) {
 			return nil
 		}
@@ -113,7 +115,7 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 		if f.isFailing.Store(err != nil); err != nil {
 			return err
 		}
-		if isApplied, err := s.applyPage(ctx, f, current, response); err != nil {
+		if isApplied, err := s.applyPage(ctx, f, current, requestTime, response); err != nil {
 			return err
 		} else if !isApplied {
 			continue
@@ -127,7 +129,7 @@ func (s *Server) followFeed(ctx context.Context, f *follower) error {
 }
 
 // applyPage takes the response to a request with the cursor of f and the groups of requested. The caller holds f.lock.
-func (s *Server) applyPage(ctx context.Context, f *follower, requested *assignment, response *wire.ReadChangesResponse) (isApplied bool, err error) {
+func (s *Server) applyPage(ctx context.Context, f *follower, requested *assignment, requestTime time.Time, response *wire.ReadChangesResponse) (isApplied bool, err error) {
 	// The response omits a group that was assigned meanwhile, and may reach past that group's listing.
 	if !slices.Equal(requested.heldGroups, s.assignment.Load().heldGroups) {
 		return false, nil
@@ -146,7 +148,7 @@ func (s *Server) applyPage(ctx context.Context, f *follower, requested *assignme
 		}
 		s.groups.markUnreconciled(requested.heldGroups...)
 	}
-	return true, s.advanceCursor(ctx, f, requested, response)
+	return true, s.advanceCursor(ctx, f, requested, requestTime, response)
 }
 
 // prepareReplay adapts a response to a cursor that is unset or was saved before a restart.
@@ -170,20 +172,27 @@ func (s *Server) prepareReplay(ctx context.Context, current *assignment, respons
 	return nil
 }
 
-func (s *Server) advanceCursor(ctx context.Context, f *follower, current *assignment, response *wire.ReadChangesResponse) error {
+func (s *Server) advanceCursor(ctx context.Context, f *follower, current *assignment, requestTime time.Time, response *wire.ReadChangesResponse) error {
 	if err := s.feedLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.feedLock.Release(1)
-	err := s.applyChanges(current, response.Changes)
-	if err == nil {
-		f.cursor.Store(response.Cursor)
+	// In a standby the stored copy may belong to a later put of the write ID, which only its own operation can commit.
+	addedKind := fragment.Inspect
+	if s.gate.IsPrimarySince(requestTime) {
+		addedKind = fragment.Confirm
 	}
-	return err
+	if err := s.applyChanges(current, response.Changes, addedKind, f.endTime); err != nil {
+		return err
+	}
+	if f.cursor.Store(response.Cursor); response.Cursor >= response.NewestIndex {
+		f.endTime = requestTime
+	}
+	return nil
 }
 
-// applyChanges confirms the added blocks that are stored, and queues the fetches and deletions.
-func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error {
+// applyChanges applies addedKind to the added blocks, and queues the fetches and deletions. decisionTime precedes changes.
+func (s *Server) applyChanges(current *assignment, changes []*wire.Change, addedKind fragment.ChangeKind, decisionTime time.Time) error {
 	addedCount := 0
 	for _, change := range changes {
 		if change.Kind == wire.Change_ADDED {
@@ -198,7 +207,7 @@ func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error
 		}
 		switch change.Kind {
 		case wire.Change_ADDED:
-			confirmations = append(confirmations, fragment.Change{Kind: fragment.Confirm, Key: r.Key(), Blocks: r.Blocks()})
+			confirmations = append(confirmations, fragment.Change{Kind: addedKind, Key: r.Key(), Blocks: r.Blocks()})
 		case wire.Change_SUPERSEDED:
 			deletions = append(deletions, fragment.Change{Kind: fragment.Delete, Key: r.Key(), Blocks: r.Blocks()})
 		case wire.Change_TRUNCATED:
@@ -217,5 +226,5 @@ func (s *Server) applyChanges(current *assignment, changes []*wire.Change) error
 			}
 		}
 	}
-	return s.scheduleFeedDeletions(deletions)
+	return s.scheduleFeedDeletions(deletions, decisionTime)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -65,7 +66,7 @@ func (s *Server) startPoll(ctx context.Context, f *follower) {
 
 // watchFeeds applies one response of leader. It holds no follower's lock while it waits.
 func (s *Server) watchFeeds(ctx context.Context, leader string, followers []*follower) {
-	current := s.assignment.Load()
+	current, requestTime := s.assignment.Load(), time.Now()
 	request := &wire.WatchFeedsRequest{Groups: current.heldGroups}
 	for _, f := range followers {
 		request.Feeds = append(request.Feeds, &wire.WatchFeedsRequest_Feed{Shard: f.shard, Cursor: f.cursor.Load()})
@@ -78,7 +79,7 @@ func (s *Server) watchFeeds(ctx context.Context, leader string, followers []*fol
 	defer cancel()
 	response, err := wire.WatchFeeds.Call(callContext, s.pool, leader, request)
 	for index, f := range followers {
-		if err != nil || len(response.Results) != len(followers) || !s.applyWatchResult(ctx, f, current, request.Feeds[index].Cursor, response.Results[index]) {
+		if err != nil || len(response.Results) != len(followers) || !s.applyWatchResult(ctx, f, current, requestTime, request.Feeds[index].Cursor, response.Results[index]) {
 			f.isWatchable.Store(false)
 			s.startPoll(ctx, f)
 		}
@@ -86,7 +87,7 @@ func (s *Server) watchFeeds(ctx context.Context, leader string, followers []*fol
 }
 
 // applyWatchResult reports whether f needs no poll.
-func (s *Server) applyWatchResult(ctx context.Context, f *follower, requested *assignment, cursor uint64, result *wire.WatchFeedsResponse_Result) bool {
+func (s *Server) applyWatchResult(ctx context.Context, f *follower, requested *assignment, requestTime time.Time, cursor uint64, result *wire.WatchFeedsResponse_Result) bool {
 	if result.IsDeclined {
 		s.meta.NoteLeader(f.shard, result.LeaderAddress)
 		return false
@@ -100,6 +101,6 @@ func (s *Server) applyWatchResult(ctx context.Context, f *follower, requested *a
 	if f.cursor.Load() != cursor || !slices.Contains(s.assignment.Load().followers, f) {
 		return true
 	}
-	isApplied, err := s.applyPage(ctx, f, requested, result.Page)
+	isApplied, err := s.applyPage(ctx, f, requested, requestTime, result.Page)
 	return isApplied && err == nil && !result.Page.More && !result.Page.Trimmed
 }

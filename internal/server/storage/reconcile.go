@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -137,9 +138,10 @@ func (c *comparison) repairBlocks(ctx context.Context, sets []blockSet) error {
 // eraseGarbage confirms the referenced blocks of stored fragments, and queues the deletion of those that
 // can never be referenced. These may have been truncated rather than superseded, so they are erased.
 func (s *Server) eraseGarbage(ctx context.Context, infos []fragment.Info) error {
+	decisionTime := time.Now()
 	garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
 	if err != nil {
 		return err
 	}
-	return s.scheduleDeletions(garbage)
+	return s.scheduleDeletions(garbage, decisionTime)
 }

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -151,7 +153,7 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 		}
 		// Only this operation is known to have failed. A resumed restore puts the same write ID under another.
 		if blocks := resolution.unreferenced.And(unconfirmed[index]); !blocks.IsEmpty() {
-			garbage = append(garbage, fragment.Change{Kind: kind, Key: sets[index].key, Blocks: blocks, Operation: sets[index].operation})
+			garbage = append(garbage, fragment.Change{Kind: kind, Key: sets[index].key, Blocks: blocks, IsConditional: true, Operation: sets[index].operation})
 		}
 	}
 	// Metadata servers that were wiped and created anew would call everything unreferenced. A
@@ -168,7 +170,7 @@ func (s *Server) findGarbage(ctx context.Context, infos []fragment.Info, kind fr
 }
 
 // resolveOrphans settles the fragments that the feed has not confirmed: those whose operation failed,
-// and copies that arrived after their commit.
+// copies that arrived after their commit, and those that applyDeletions has left.
 func (s *Server) resolveOrphans(ctx context.Context) error {
 	putBefore := s.config.WallClock()
 	// The copies of refused writes can be what fills this server. If they stayed for OrphanAge, retries would fill
@@ -179,15 +181,18 @@ func (s *Server) resolveOrphans(ctx context.Context) error {
 	listPage := func(after *fragment.Key) ([]fragment.Info, error) {
 		return s.store.ListUnconfirmed(after, putBefore, pageSize)
 	}
-	return visitPages(ctx, listPage, func(infos []fragment.Info) error { return s.eraseGarbageNow(ctx, infos) })
+	return visitPages(ctx, listPage, func(infos []fragment.Info) error {
+		return s.eraseGarbageNow(ctx, slices.DeleteFunc(slices.Clone(infos), func(info fragment.Info) bool { return s.isShardFailing(info.Key.File) }))
+	})
 }
 
 // eraseGarbageNow is eraseGarbage without the delay. It erases because a block may have been truncated before its
 // copy arrived here, or before a crash brought it back.
 func (s *Server) eraseGarbageNow(ctx context.Context, infos []fragment.Info) error {
+	decisionTime := time.Now()
 	garbage, err := s.findGarbage(ctx, infos, fragment.Erase)
 	if err == nil && len(garbage) > 0 {
-		_, err = s.store.Apply(garbage)
+		err = s.applyDeletions(garbage, decisionTime)
 	}
 	return err
 }

@@ -15,6 +15,7 @@
 //
 //   - A block is deleted only if a shard has said that it can never be referenced again, or if a map
 //     says that its group has finished moving away. No timer deletes anything by itself.
+//   - A deletion removes only a copy that is older than it, although a standby stores write IDs again (applyDeletions).
 //   - A failed read removes nothing. A damaged block stays until it is unreferenced or its replacement is
 //     durable, even if its group moves away (offer.go).
 //   - No request is served before a map has been read linearizably from the directory's own cluster.

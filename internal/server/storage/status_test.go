@@ -30,7 +30,7 @@ func TestUsageCountsEachQueuedStoredBlockOnce(t *testing.T) {
 		time.Sleep(time.Minute)
 		storedBytes := server.getUsage(0).StoredBytes
 		for range 2 { // Only blocks 6 and 7 are stored.
-			require.NoError(c, server.scheduleDeletions([]fragment.Change{{Kind: fragment.Delete, Key: r.Key(), Blocks: fragment.NewBitmap(6, 4)}}))
+			require.NoError(c, server.scheduleDeletions([]fragment.Change{{Kind: fragment.Delete, Key: r.Key(), Blocks: fragment.NewBitmap(6, 4)}}, time.Now()))
 		}
 		require.Equal(c, storedBytes-2*format.SealedBlockSize, server.getUsage(0).StoredBytes)
 	})

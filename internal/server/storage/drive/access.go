@@ -179,7 +179,7 @@ func (h holders) applyChange(change fragment.Change) (missing []fragment.Change,
 			remaining.Blocks = remaining.Blocks.And(absent[0].Blocks)
 		}
 	}
-	if change.Kind != fragment.Delete && change.Kind != fragment.Erase && !remaining.Blocks.IsEmpty() {
+	if change.Kind != fragment.Delete && change.Kind != fragment.Erase && change.Kind != fragment.Unconfirm && !remaining.Blocks.IsEmpty() {
 		missing = append(missing, remaining)
 	}
 	return missing, failure

@@ -21,6 +21,8 @@ const (
 	Inspect
 	// Supersede is like Inspect, for blocks that will be deleted within seconds. From now on a crash may lose them.
 	Supersede
+	// Unconfirm makes the stored blocks unconfirmed. If the fragment had no such blocks, ListUnconfirmed returns it at once.
+	Unconfirm
 )
 
 // Change updates blocks of one fragment. Blocks that are not stored are unaffected.
@@ -28,16 +30,17 @@ type Change struct {
 	Kind   ChangeKind
 	Key    Key
 	Blocks Bitmap
-	// Operation, unless it is zero, restricts the change to blocks that are still unconfirmed and
-	// belong to it. Another operation may have put them again since they were found to be garbage.
+	// IsConditional restricts the change to blocks that are still unconfirmed and belong to Operation, which can be
+	// zero. Another operation may have put them again since they were found to be garbage.
 	// The other blocks become unconfirmed, because their confirmation may be the older finding.
-	Operation Operation
+	IsConditional bool
+	Operation     Operation
 }
 
 // changeStepSize is the number of changes that are applied while the mutex is held. Their cache misses overlap.
 const changeStepSize = 16
 
-// Apply applies changes in order. They are durable at the next checkpoint. For each change that is not a deletion and
+// Apply applies changes in order. They are durable at the next checkpoint. For each Confirm, Inspect or Supersede change that
 // has blocks that are not live, missing has a change with those blocks.
 func (s *Store) Apply(changes []Change) (missing []Change, err error) {
 	for step := range slices.Chunk(changes, changeStepSize) {
@@ -89,7 +92,7 @@ func (s *Store) applyChange(change Change, hash keyHash, now time.Time) (missing
 		return change.Blocks.AndNot(live), nil
 	}
 	var spared Bitmap
-	if change.Operation != (Operation{}) {
+	if change.IsConditional {
 		var owned Bitmap
 		if change.Operation == previous.operation {
 			owned = previous.unconfirmed
@@ -105,6 +108,11 @@ func (s *Store) applyChange(change Change, hash keyHash, now time.Time) (missing
 		next.removeBlocks(change.Blocks)
 	case Delete:
 		next.removeBlocks(change.Blocks)
+	case Unconfirm:
+		if next.unconfirmed.IsEmpty() {
+			next.operation, next.putTime = Operation{}, 0
+		}
+		next.unconfirmed = next.unconfirmed.Or(change.Blocks.And(live.Or(previous.damaged)))
 	default:
 		return Bitmap{}, errcode.New(errcode.InvalidArgument, "change of %v has unknown kind %d", change.Key, change.Kind)
 	}

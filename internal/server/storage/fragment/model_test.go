@@ -33,7 +33,7 @@ type model map[int]modelFragment
 
 func (m model) put(id int, blocks Bitmap) {
 	f := m[id]
-	m[id] = modelFragment{live: f.live.Or(blocks), unconfirmed: f.unconfirmed.Or(blocks.AndNot(f.live)), damaged: f.damaged.AndNot(blocks)}
+	m[id] = modelFragment{live: f.live.Or(blocks), unconfirmed: f.unconfirmed.Or(blocks), damaged: f.damaged.AndNot(blocks)}
 }
 
 func (m model) remove(id int, blocks Bitmap) {

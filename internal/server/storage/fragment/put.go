@@ -178,7 +178,8 @@ func (s *Store) admitPut(p *pendingPut, useReserve, canWait bool) error {
 	return nil
 }
 
-// selectAbsentBlocks removes the live blocks from h. The caller holds the mutex.
+// selectAbsentBlocks removes the live blocks from h. They pass to its operation, which may commit them although they are
+// garbage now. The caller holds the mutex.
 func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error) {
 	e, err := s.beginEdit(&h.key, hash)
 	if err != nil {
@@ -187,7 +188,11 @@ func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error)
 	if owner := e.previous.operation; !e.previous.unconfirmed.IsEmpty() && owner != h.operation && owner != (Operation{}) && h.operation != (Operation{}) {
 		return nil, errcode.New(errcode.InvalidArgument, "%v is put by operation %+v, expected operation %+v", h.key, h.operation, owner)
 	}
-	h.blocks = h.blocks.AndNot(e.previous.getLive())
+	live := h.blocks.And(e.previous.getLive())
+	if h.blocks = h.blocks.AndNot(live); !live.IsEmpty() && h.operation != (Operation{}) {
+		e.next.unconfirmed, e.next.operation, e.next.putTime = e.next.unconfirmed.Or(live), h.operation, s.options.WallClock().UnixNano()
+		s.finishEdit(e)
+	}
 	return e, nil
 }
 

@@ -427,9 +427,9 @@ func TestDeletionOfOperationLeavesConfirmedBlocksToBeResolvedAgain(t *testing.T)
 	mustPut(t, s, r)
 	confirmed := NewBitmap(0, 1)
 	_, err := s.Apply([]Change{
-		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), Operation: Operation{Session: testOperation.Session + 1}},
+		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), IsConditional: true, Operation: Operation{Session: testOperation.Session + 1}},
 		{Kind: Confirm, Key: r.Key(), Blocks: confirmed},
-		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), Operation: testOperation},
+		{Kind: Erase, Key: r.Key(), Blocks: r.Blocks(), IsConditional: true, Operation: testOperation},
 	})
 	require.NoError(t, err)
 	info, err := s.GetInfo(r.Key())
