@@ -35,6 +35,7 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 
 	var missingNames, runningAddresses []string
 	var blocker string
+	emptyCount := 0
 	for _, member := range members {
 		switch report := reports[member.Address]; {
 		case len(report.GetGroups()) == 0:
@@ -43,6 +44,9 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 			return nil
 		default:
 			runningAddresses, blocker = append(runningAddresses, member.Address), cmp.Or(blocker, report.RejoinBlocker)
+			if report.Empty {
+				emptyCount++
+			}
 		}
 	}
 	cause := "no answer from " + strings.Join(missingNames, ", ")
@@ -51,6 +55,8 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 		return nil
 	case len(missingNames) == 0:
 		cause = blocker
+	case len(runningAddresses)-emptyCount > len(members)/2 && blocker != "":
+		cause += "; restarted servers wait for all others. Start the missing ones or, if no running server's disk was restored from a backup or an image, run 'blindfs cluster resume --yes'"
 	case blocker != "":
 		cause += fmt.Sprintf("; restarted servers wait for all others. Start the missing ones or, if their data is lost for good, run 'blindfs cluster force-rejoin --lost %s %s'",
 			strings.Join(missingNames, ","), strings.Join(runningAddresses, " "))

@@ -749,7 +749,9 @@ type RaftLogRecord struct {
 	// Absent if the record only updates term and vote.
 	Entry *RaftEntry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The term of the preceding entry.
-	PreviousTerm  uint64 `protobuf:"varint,5,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	PreviousTerm uint64 `protobuf:"varint,5,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	// The group's store is durable at this applied index or a later one. 0 precedes the deletion of the replica.
+	StoredIndex   *uint64 `protobuf:"varint,6,opt,name=stored_index,json=storedIndex,proto3,oneof" json:"stored_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *RaftLogRecord) GetEntry() *RaftEntry {
 func (x *RaftLogRecord) GetPreviousTerm() uint64 {
 	if x != nil {
 		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *RaftLogRecord) GetStoredIndex() uint64 {
+	if x != nil && x.StoredIndex != nil {
+		return *x.StoredIndex
 	}
 	return 0
 }
@@ -1659,7 +1668,7 @@ type ContinuityFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last incarnations that have started on this disk, the oldest first.
 	Lineage []uint64 `protobuf:"fixed64,1,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
-	// Random, drawn at each write of the file, and that of the write before it by the same incarnation.
+	// Random, drawn at each write of the file, and that of the file that it replaces, if that proved anything.
 	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
 	PreviousToken uint64 `protobuf:"fixed64,3,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
 	// The replicas that it assigns to the server have rejoined. It is absent if the disk may be old.
@@ -1669,8 +1678,12 @@ type ContinuityFile struct {
 	// The last incarnation stopped cleanly, with its log at final_log_position.
 	Stopped          bool   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	FinalLogPosition uint64 `protobuf:"varint,7,opt,name=final_log_position,json=finalLogPosition,proto3" json:"final_log_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The next two last until an incarnation has rejoined. The first is where the log ended after the last one that had.
+	RejoinedLogPosition uint64 `protobuf:"varint,8,opt,name=rejoined_log_position,json=rejoinedLogPosition,proto3" json:"rejoined_log_position,omitempty"`
+	// A start has found the log shorter than an incarnation had recorded.
+	IsTruncated   bool `protobuf:"varint,9,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContinuityFile) Reset() {
@@ -1750,6 +1763,20 @@ func (x *ContinuityFile) GetFinalLogPosition() uint64 {
 		return x.FinalLogPosition
 	}
 	return 0
+}
+
+func (x *ContinuityFile) GetRejoinedLogPosition() uint64 {
+	if x != nil {
+		return x.RejoinedLogPosition
+	}
+	return 0
+}
+
+func (x *ContinuityFile) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
 }
 
 // IncarnationClaim tells a witness which incarnation of a metadata server runs.
@@ -2449,13 +2476,15 @@ const file_consensus_proto_rawDesc = "" +
 	"\fprerequisite\x18Z \x01(\x04R\fprerequisite\"[\n" +
 	"\x12GroupConfiguration\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12-\n" +
-	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\x9c\x01\n" +
+	"\btopology\x18\x02 \x01(\v2\x11.blindfs.TopologyR\btopology\"\xd5\x01\n" +
 	"\rRaftLogRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12(\n" +
 	"\x05entry\x18\x04 \x01(\v2\x12.blindfs.RaftEntryR\x05entry\x12#\n" +
-	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\"\x97\x01\n" +
+	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\x12&\n" +
+	"\fstored_index\x18\x06 \x01(\x04H\x00R\vstoredIndex\x88\x01\x01B\x0f\n" +
+	"\r_stored_index\"\x97\x01\n" +
 	"\n" +
 	"MetaMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2528,7 +2557,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x16\n" +
 	"\x06voters\x18\x14 \x03(\tR\x06voters\x12\x18\n" +
 	"\acurrent\x18\x15 \x01(\bR\acurrent\x12%\n" +
-	"\x0efollows_leader\x18\x16 \x01(\bR\rfollowsLeader\"\x82\x02\n" +
+	"\x0efollows_leader\x18\x16 \x01(\bR\rfollowsLeader\"\xd9\x02\n" +
 	"\x0eContinuityFile\x12\x18\n" +
 	"\alineage\x18\x01 \x03(\x06R\alineage\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12%\n" +
@@ -2536,7 +2565,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\btopology\x18\x04 \x01(\v2\x11.blindfs.TopologyR\btopology\x12\x1c\n" +
 	"\twitnesses\x18\x05 \x03(\tR\twitnesses\x12\x18\n" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12,\n" +
-	"\x12final_log_position\x18\a \x01(\x04R\x10finalLogPositionJ\x04\b\x0f\x10\x10\"\xa9\x01\n" +
+	"\x12final_log_position\x18\a \x01(\x04R\x10finalLogPosition\x122\n" +
+	"\x15rejoined_log_position\x18\b \x01(\x04R\x13rejoinedLogPosition\x12!\n" +
+	"\fis_truncated\x18\t \x01(\bR\visTruncatedJ\x04\b\x0f\x10\x10\"\xa9\x01\n" +
 	"\x10IncarnationClaim\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x12\n" +
@@ -2671,6 +2702,7 @@ func file_consensus_proto_init() {
 	if File_consensus_proto != nil {
 		return
 	}
+	file_consensus_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -721,6 +721,11 @@ func (m *RaftLogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoredIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StoredIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PreviousTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTerm))
 		i--
@@ -1568,6 +1573,21 @@ func (m *ContinuityFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTruncated {
+		i--
+		if m.IsTruncated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RejoinedLogPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejoinedLogPosition))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.FinalLogPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalLogPosition))
@@ -2512,6 +2532,9 @@ func (m *RaftLogRecord) SizeVT() (n int) {
 	if m.PreviousTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTerm))
 	}
+	if m.StoredIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StoredIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2854,6 +2877,12 @@ func (m *ContinuityFile) SizeVT() (n int) {
 	}
 	if m.FinalLogPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalLogPosition))
+	}
+	if m.RejoinedLogPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejoinedLogPosition))
+	}
+	if m.IsTruncated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4898,6 +4927,26 @@ func (m *RaftLogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoredIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7024,6 +7073,45 @@ func (m *ContinuityFile) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinedLogPosition", wireType)
+			}
+			m.RejoinedLogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejoinedLogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTruncated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTruncated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,9 +13,11 @@ package consensus
 // An operator's attestation replaces the proof. model/resume.pml checks the rule.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -51,14 +53,14 @@ type continuity struct {
 	lineage []uint64
 	// counter has the token of the newest file, and the position of the last durable record.
 	counter *witness.Cell
-	// replayedPosition is the end of the log at the start. isTruncated is set if counter had a later one.
-	replayedPosition uint64
-	isTruncated      bool
+	// replayedPosition is the end of the log at the start. rejoinedPosition and isTruncated are as in the file of the start.
+	replayedPosition, rejoinedPosition uint64
+	isTruncated                        bool
 	// inheritedTopology is that of the last incarnation's file if the first part of the proof holds, and otherwise nil.
 	inheritedTopology *wire.Topology
-	// file is replaced by Start, then by runContinuity, then by Close. runContinuity owns isRenewed.
+	// file is replaced by Start, then by runContinuity, then by Close.
 	file      atomic.Pointer[wire.ContinuityFile]
-	isRenewed bool
+	isRenewed atomic.Bool
 	// isConfirmed is set once the storage witnesses vouch. isAttested lasts from an operator's request until the rejoin.
 	isConfirmed, isAttested atomic.Bool
 	rejoined                signal
@@ -92,13 +94,22 @@ func (n *Node) openContinuity() (err error) {
 	if !endsWhereIncarnationDid(file, c.replayedPosition, token, counted) {
 		file.Topology = nil
 	}
-	c.isTruncated = token != 0 && token == file.Token && c.replayedPosition < counted
+	c.rejoinedPosition = cmp.Or(file.RejoinedLogPosition, c.replayedPosition)
+	c.isTruncated = file.IsTruncated || c.replayedPosition < file.FinalLogPosition || token != 0 && token == file.Token && c.replayedPosition < counted
 	c.lineage = slices.Concat(file.Lineage[max(len(file.Lineage)+1-witness.MaxLineageLength, 0):], []uint64{n.sender.Incarnation})
 	c.inheritedTopology, c.rejoined = file.Topology, newSignal()
-	c.counter[fileTokenWord].Store(0)
-	c.counter[logPositionWord].Store(c.replayedPosition)
-	next := &wire.ContinuityFile{Lineage: c.lineage, Topology: file.Topology, Witnesses: file.Witnesses}
+	// Until the new file is durable, the next start must come to the same result with either file.
+	if file.Topology != nil {
+		c.counter[logPositionWord].Store(c.replayedPosition)
+		c.counter[fileTokenWord].Store(file.Token)
+		c.file.Store(&wire.ContinuityFile{Token: file.Token})
+	}
+	defer c.counter[logPositionWord].Store(c.replayedPosition)
+	next := &wire.ContinuityFile{
+		Lineage: c.lineage, Topology: file.Topology, Witnesses: file.Witnesses, RejoinedLogPosition: c.rejoinedPosition, IsTruncated: c.isTruncated,
+	}
 	if err := n.writeContinuityFile(next); err != nil {
+		c.counter[fileTokenWord].Store(0)
 		// A full disk must not keep the server from starting. Its claims void the old file.
 		n.logger.Warn("the next start cannot prove that the disk is current", "error", err)
 		c.file.Store(&wire.ContinuityFile{Lineage: c.lineage, Witnesses: file.Witnesses})
@@ -143,7 +154,7 @@ func (n *Node) runContinuity() {
 			if err := n.renewProof(view); err != nil {
 				n.logger.Debug("the proof of a current disk was not renewed", "error", err)
 			}
-		} else if !c.isRenewed && file.Topology != nil && !c.isConfirmed.Load() && n.isVouchedForBy(file.Witnesses) {
+		} else if !c.isRenewed.Load() && file.Topology != nil && !c.isConfirmed.Load() && n.isVouchedForBy(file.Witnesses) {
 			c.isConfirmed.Store(true)
 			n.rejoin.wake.notify()
 		}
@@ -171,7 +182,7 @@ func (n *Node) renewProof(view *membershipView) error {
 	if err != nil {
 		return err
 	}
-	if file := c.file.Load(); !c.isRenewed || !proto.Equal(file.Topology, view.Topology) || !slices.Equal(file.Witnesses, witnesses) {
+	if file := c.file.Load(); !c.isRenewed.Load() || !proto.Equal(file.Topology, view.Topology) || !slices.Equal(file.Witnesses, witnesses) {
 		// A barrier's entries, or the snapshot that has replaced them, need not be durable yet.
 		if err := errors.Join(n.log.Sync(), n.database.Persist()); err != nil {
 			return err
@@ -179,7 +190,7 @@ func (n *Node) renewProof(view *membershipView) error {
 		if err := n.writeContinuityFile(&wire.ContinuityFile{Lineage: c.lineage, Topology: view.Topology, Witnesses: witnesses}); err != nil {
 			return err
 		}
-		c.isRenewed = true
+		c.isRenewed.Store(true)
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, 2))
 	defer cancel()
@@ -187,13 +198,23 @@ func (n *Node) renewProof(view *membershipView) error {
 	for _, address := range witnesses {
 		calls.Go(func() { n.registerIncarnation(ctx, wire.ClaimAtStorage, address) })
 	}
-	for _, p := range view.peerList {
-		if slices.ContainsFunc(view.Groups, func(assignment *wire.Assignment) bool { return n.sharesGroup(assignment, p.name) }) {
-			calls.Go(func() { n.registerIncarnation(ctx, wire.ClaimAtMeta, p.getAddress()) })
-		}
+	for _, p := range view.peerList { // checkAttestation asks every one, also those that share no group.
+		calls.Go(func() { n.registerIncarnation(ctx, wire.ClaimAtMeta, p.getAddress()) })
 	}
 	calls.Wait()
 	return nil
+}
+
+// registerAtRestartedPeer does not wait for the next renewal, because the peer may have rebooted, and this server may be the next.
+func (n *Node) registerAtRestartedPeer(p *peer) {
+	if !n.continuity.isRenewed.Load() || len(n.listRejoiningGroups(n.getView())) > 0 {
+		return
+	}
+	n.Group(0).startGoroutine(func() {
+		ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, 2))
+		defer cancel()
+		n.registerIncarnation(ctx, wire.ClaimAtMeta, p.getAddress())
+	})
 }
 
 type claimMethod = *rpc.Method[wire.IncarnationClaim, wire.WitnessRecord]
@@ -209,23 +230,30 @@ func (n *Node) registerIncarnation(ctx context.Context, method claimMethod, addr
 	}
 }
 
+// witnessRecords maps the addresses of witnesses to their answers.
+type witnessRecords map[string]*wire.WitnessRecord
+
 // sendClaims returns the records of the witnesses that answer before ctx ends, or as soon as isEnough accepts them.
-func (n *Node) sendClaims(ctx context.Context, method claimMethod, addresses []string, claim *wire.IncarnationClaim, isEnough func([]*wire.WitnessRecord) bool) (records []*wire.WitnessRecord) {
+func (n *Node) sendClaims(ctx context.Context, method claimMethod, addresses []string, claim *wire.IncarnationClaim, isEnough func(witnessRecords) bool) witnessRecords {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *wire.WitnessRecord, len(addresses))
+	type result struct {
+		address string
+		record  *wire.WitnessRecord
+	}
+	records, results := witnessRecords{}, make(chan result, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			record, err := method.Call(ctx, n.config.Pool, address, claim)
 			if errors.Is(err, errcode.UnsupportedVersion) {
 				record = &wire.WitnessRecord{} // An earlier release vouches for nobody.
 			}
-			results <- record
+			results <- result{address, record}
 		}()
 	}
 	for pendingCount := len(addresses); pendingCount > 0 && !isEnough(records); pendingCount-- {
-		if record := <-results; record != nil {
-			records = append(records, record)
+		if next := <-results; next.record != nil {
+			records[next.address] = next.record
 		}
 	}
 	return records
@@ -235,8 +263,8 @@ func (n *Node) sendClaims(ctx context.Context, method claimMethod, addresses []s
 func (n *Node) isVouchedForBy(witnesses []string) bool {
 	ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, 1))
 	defer cancel()
-	isMajority := func(records []*wire.WitnessRecord) bool {
-		vouchers := slices.DeleteFunc(slices.Clone(records), func(record *wire.WitnessRecord) bool { return record.Value != n.sender.Incarnation })
+	isMajority := func(records witnessRecords) bool {
+		vouchers := slices.DeleteFunc(slices.Collect(maps.Values(records)), func(record *wire.WitnessRecord) bool { return record.Value != n.sender.Incarnation })
 		return 2*len(vouchers) > len(witnesses)
 	}
 	return isMajority(n.sendClaims(ctx, wire.ClaimAtStorage, witnesses, n.newClaim(), isMajority))
@@ -272,7 +300,7 @@ func (r *rejoiner) relayClaim(ctx context.Context, claim *wire.IncarnationClaim)
 	if _, err := g.node.config.Memory.RecordClaim(claim); err != nil {
 		return err
 	}
-	isQuorum := func(records []*wire.WitnessRecord) bool { return len(records) >= requiredCount }
+	isQuorum := func(records witnessRecords) bool { return len(records) >= requiredCount }
 	if !isQuorum(g.node.sendClaims(ctx, wire.ClaimAtMeta, addresses, claim, isQuorum)) {
 		return errcode.New(errcode.Unavailable, "metadata server %s reaches no quorum of group %d", g.node.self.name, g.index)
 	}

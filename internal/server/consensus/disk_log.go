@@ -22,6 +22,7 @@ const (
 type logWriter struct {
 	group                    *Group
 	writtenTerm, writtenVote uint64
+	storedIndex              storedIndex
 	pendingWrites            []pendingWrite
 	pendingWriteBytes        int
 	deferredMessageCount     int
@@ -73,6 +74,9 @@ func (w *logWriter) replayRecord(record *wire.RaftLogRecord) {
 	g := w.group
 	g.term, g.vote = record.Term, record.Vote
 	w.writtenTerm, w.writtenVote = record.Term, record.Vote
+	if record.StoredIndex != nil {
+		w.storedIndex = storedIndex{value: *record.StoredIndex, isLogged: true}
+	}
 	entry := record.Entry
 	if entry == nil {
 		return
@@ -83,28 +87,6 @@ func (w *logWriter) replayRecord(record *wire.RaftLogRecord) {
 	if !g.log.contains(position{term: entry.Term, index: entry.Index}) {
 		g.log.put(decodeEntry(entry))
 	}
-}
-
-// checkStoreAgainstLog detects, after the replay, that the database or the log has lost synced data.
-// Pebble reports neither missing files nor a damaged manifest: it opens an older state. The replica
-// then counts as empty and copies from its peers, and without peers it does not start.
-func (g *Group) checkStoreAgainstLog() error {
-	applied, _ := g.store.Applied()
-	var loss error
-	switch base := g.log.getBaseIndex(); {
-	case applied < base:
-		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log starts after entry %d", g.index, applied, base)
-	case applied > 0 && g.term == 0:
-		loss = errcode.New(errcode.Corrupt, "the database of group %d ends at entry %d, but its log has no record", g.index, applied)
-	}
-	if loss == nil || len(g.node.membership.founders) == 1 {
-		return loss
-	}
-	if g.replica.isAssigned() { // The log outlasts a deleted replica.
-		g.logger.Warn("the disk counts as empty", "cause", loss)
-	}
-	g.rejoiner.isEmpty = true
-	return nil
 }
 
 // writeRecords starts writing entries, which are in the in-memory log, and any new term or vote.
@@ -122,6 +104,9 @@ func (w *logWriter) writeRecord(entry *raftpb.Entry) {
 	record := wire.RaftLogRecord{Group: g.index, Term: g.term, Vote: g.vote}
 	if entry != nil {
 		record.Entry, record.PreviousTerm = encodeEntry(entry), g.log.getPosition(entry.GetIndex()-1).term
+	}
+	if w.storedIndex.isChanged {
+		record.StoredIndex, w.storedIndex.isChanged = &w.storedIndex.value, false
 	}
 	size := record.SizeVT()
 	if size == 0 {
@@ -231,7 +216,7 @@ func (n *Node) truncateLog() error {
 		g.unlock()
 	}
 	n.archiveEntries(0) // A restart must find no gap between the archive and the log.
-	if err := n.database.Persist(); err != nil {
+	if err := n.persistDatabase(); err != nil {
 		return err
 	}
 	if err := n.log.Sync(); err != nil {

@@ -64,13 +64,16 @@ func (n *Node) findGroup(index uint32) (*Group, error) {
 	return n.Group(index), nil
 }
 
-// openGroups follows the replay of the log. Each group can reveal a newer topology, with more groups.
-func (n *Node) openGroups() error {
+// openGroups follows the replay of the log. Each group can reveal a newer topology, with more groups. loss is set if
+// the directory has lost synced data.
+func (n *Node) openGroups() (loss, err error) {
+	loss = n.checkLogSegments()
 	for index := 0; index < max(len(n.getGroups()), len(n.GetTopology().Groups)); index++ { //nolint:intrange // The bound can grow.
 		g := n.Group(uint32(index))
-		if err := cmp.Or(g.configurator.loadStoredConfiguration(), g.checkStoreAgainstLog()); err != nil {
-			return err
+		if err := g.configurator.loadStoredConfiguration(); err != nil {
+			return nil, err
 		}
+		loss = cmp.Or(loss, g.checkStoreAgainstLog())
 		g.adoptStorePosition(g.store.Applied())
 		g.configurator.findLastConfiguration()
 	}
@@ -78,7 +81,7 @@ func (n *Node) openGroups() error {
 	for _, g := range n.getGroups() {
 		g.replica.open()
 	}
-	return nil
+	return loss, nil
 }
 
 func (n *Node) stopGroups() { n.ForEachGroup((*Group).stop) }

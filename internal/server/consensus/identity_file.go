@@ -51,7 +51,7 @@ func newOtherFoundersError(configured []string, directory string, stored []strin
 	return errcode.New(errcode.InvalidArgument, "the configured metadata servers are %v, but directory %s belongs to %v", configured, directory, stored)
 }
 
-// openIdentity follows openStorage. It binds a directory that an older release wrote to the cluster of its data.
+// openIdentity follows openGroups. It binds a directory that an older release wrote to the cluster of its data.
 func (n *Node) openIdentity(hasFile bool) error {
 	identity := n.identity.current.Load()
 	storedID, err := n.findStoredClusterID()

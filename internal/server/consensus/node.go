@@ -93,13 +93,7 @@ func Start(config Config) (*Node, error) {
 	n.initializeArchive(config.FS)
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
-	if err = n.openStorage(); err == nil {
-		err = n.openIdentity(hasIdentityFile)
-	}
-	if err == nil {
-		err = n.openContinuity()
-	}
-	if err != nil {
+	if err := n.openDirectory(hasIdentityFile); err != nil {
 		_ = n.Close()
 		return nil, fmt.Errorf("open metadata directory %s: %w", config.Directory, err)
 	}
@@ -140,7 +134,7 @@ func (n *Node) loadFiles() (hasIdentityFile bool, err error) {
 	return n.loadIdentity()
 }
 
-func (n *Node) openStorage() (err error) {
+func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	fs := n.config.FS
 	if err := disk.CreateDirectory(fs, n.config.Directory); err != nil {
 		return err
@@ -151,7 +145,17 @@ func (n *Node) openStorage() (err error) {
 	if err := n.openLog(); err != nil {
 		return err
 	}
-	return cmp.Or(n.openGroups(), n.database.Err())
+	loss, err := n.openGroups()
+	if err = cmp.Or(err, n.database.Err()); err == nil {
+		err = n.openIdentity(hasIdentityFile)
+	}
+	if err == nil && loss != nil {
+		err = n.markDirectoryEmpty(loss)
+	}
+	if err != nil {
+		return err
+	}
+	return n.openContinuity()
 }
 
 // Failed delivers the error that stopped the node, if one does. The caller must still call Close.

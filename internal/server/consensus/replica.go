@@ -93,6 +93,9 @@ func (r *replicaLifecycle) followTopology() error {
 		return nil
 	}
 	g.logger.Info("deleting the replica, because the group has moved")
+	if err := g.node.log.Sync(); err != nil { // A start must not take the deletion for a loss.
+		return err
+	}
 	return g.store.Clear()
 }
 
@@ -116,6 +119,8 @@ func (r *replicaLifecycle) reset() {
 	g.rejoiner.voterState, g.health.lagState, g.configurator.appliedConfiguration = voterState{}, lagState{}, configuration{}
 	g.log.reset(position{})
 	g.adoptStorePosition(0, 0)
+	g.writer.storedIndex.resetCount++
+	g.writer.recordStoredIndex(0)
 	g.restartRaft()
 	g.proposer.rejectProposals(0, g.newNotLeaderError())
 	g.reads.rejectReads(math.MaxUint64, g.newNotLeaderError())

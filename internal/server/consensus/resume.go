@@ -5,6 +5,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -109,18 +110,25 @@ func (n *Node) checkAttestation(ctx context.Context) error {
 	for _, p := range n.getView().peerList {
 		peerAddresses = append(peerAddresses, p.getAddress())
 	}
-	collectRecords := func(method claimMethod, addresses []string) []*wire.WitnessRecord {
+	collectRecords := func(method claimMethod, addresses []string) witnessRecords {
 		ctx, cancel := context.WithTimeout(ctx, n.ExtendTimeout(surveyTimeout, 2))
 		defer cancel()
-		return n.sendClaims(ctx, method, addresses, n.newClaim(), func([]*wire.WitnessRecord) bool { return false })
+		return n.sendClaims(ctx, method, addresses, n.newClaim(), func(witnessRecords) bool { return false })
 	}
 	storageRecords := collectRecords(wire.ClaimAtStorage, witnesses)
-	isLater := func(record *wire.WitnessRecord) bool {
-		return record.LastVoter != 0 && record.LastVoter != n.sender.Incarnation &&
-			(!slices.Contains(c.lineage, record.LastVoter) || record.LastLogPosition > c.replayedPosition)
-	}
-	if c.isTruncated || slices.ContainsFunc(slices.Concat(storageRecords, collectRecords(wire.ClaimAtMeta, peerAddresses)), isLater) {
-		return errcode.New(errcode.Conflict, "the disk of metadata server %s is older than what that server has written: stop it, or start it on its newest disk", n.self.name)
+	records := collectRecords(wire.ClaimAtMeta, peerAddresses)
+	maps.Copy(records, storageRecords)
+	// Only an incarnation that has rejoined registers a position. What later ones have logged on this disk says nothing of it.
+	maps.DeleteFunc(records, func(_ string, record *wire.WitnessRecord) bool {
+		return record.LastVoter == 0 || record.LastVoter == n.sender.Incarnation ||
+			slices.Contains(c.lineage, record.LastVoter) && record.LastLogPosition <= c.rejoinedPosition
+	})
+	if source := fmt.Sprint("the witnesses at ", slices.Sorted(maps.Keys(records))); c.isTruncated || len(records) > 0 {
+		if len(records) == 0 {
+			source = "its own records"
+		}
+		return errcode.New(errcode.Conflict,
+			"the disk of metadata server %s is older than what that server has written, according to %s: stop it, or start it on its newest disk", n.self.name, source)
 	}
 	if len(witnesses) > 0 && 2*len(storageRecords) <= len(witnesses) {
 		return errcode.New(errcode.Unavailable, "only %d of the storage servers at %v answer, expected a majority: start them", len(storageRecords), witnesses)

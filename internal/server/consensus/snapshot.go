@@ -208,8 +208,8 @@ func (a *applier) finishSnapshot(chunk receivedChunk) {
 		// A leader of an earlier term may lack the snapshot's entries, and must not hear of them.
 		g.raiseTerm(chunk.Term)
 		g.restartRaft()
-		g.writer.writeRecords(nil)
 	}
+	g.writer.recordStoredIndex(chunk.Index)
 	g.proposer.rejections = append(g.proposer.rejections, rejection{g.proposer.takeCallbacks(g.log.getPosition(chunk.Index)), g.newNotLeaderError()})
 	g.reads.releaseReads()
 	g.leaderTerm.start(chunk.LogTerm)

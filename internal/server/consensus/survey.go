@@ -142,6 +142,7 @@ func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.Su
 	// The sender may be the server that this one's own survey waits for.
 	if from.surveyingIncarnation.Swap(request.Sender.Incarnation) != request.Sender.Incarnation {
 		n.rejoin.wake.notify()
+		n.registerAtRestartedPeer(from)
 	}
 	return response, nil
 }

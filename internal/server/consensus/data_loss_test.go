@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+// dropLoggedEntries makes a checkpoint after which the log of s has no entry.
+func dropLoggedEntries(t *testing.T, s *testServer) {
+	time.Sleep(time.Second)
+	n := s.node.Load()
+	require.NoError(t, n.log.Rotate())
+	require.NoError(t, n.log.Rotate())
+	require.NoError(t, n.truncateLog())
+}
+
+// In each case n1 and n2 commit without n3. Then n1 loses that commit, and meets only n3.
+func TestServerThatHasLostSyncedDataVotesInNoGroup(t *testing.T) {
+	statePath, logPath := path.Join(testDirectory, stateDirectoryName), path.Join(testDirectory, logDirectoryName)
+	for name, commitAndLose := range map[string]func(t *testing.T, c *testCluster, s *testServer){
+		"older database": func(t *testing.T, c *testCluster, s *testServer) {
+			dropLoggedEntries(t, s)
+			oldDisk := c.copyDisk(s)
+			c.commitToShard("b")
+			dropLoggedEntries(t, s)
+			c.crash(c.servers...)
+			require.NoError(t, s.disk.RemoveAll(statePath))
+			_, err := vfs.Clone(oldDisk, s.disk, statePath, statePath, vfs.CloneSync)
+			require.NoError(t, err)
+		},
+		"missing segment": func(t *testing.T, c *testCluster, s *testServer) {
+			require.NoError(t, s.node.Load().log.Rotate())
+			c.commitToShard("b")
+			require.NoError(t, s.node.Load().log.Rotate())
+			c.crash(c.servers...)
+			names, err := s.disk.List(logPath)
+			require.NoError(t, err)
+			names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return path.Ext(name) != ".sealed" })
+			require.NoError(t, s.disk.Remove(path.Join(logPath, names[1])))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
+				damaged, lagging := c.servers[0], c.servers[2]
+				c.commitToShard("a")
+				time.Sleep(time.Second)
+				c.crash(lagging)
+				commitAndLose(t, c, damaged)
+				for range 2 { // The second start follows a checkpoint, which hides the loss.
+					c.start(damaged, lagging)
+					for _, s := range []*testServer{damaged, lagging} {
+						_, err := s.node.Load().handleResume(t.Context(), rpc.Peer{}, &wire.ResumeRequest{})
+						require.NoError(t, err)
+					}
+					c.requireNoLeader(c.servers)
+					require.Nil(t, findLeader(c.servers, 1))
+					dropLoggedEntries(t, damaged)
+					c.crash(damaged, lagging)
+				}
+				c.start(c.servers...)
+				c.requireShard(c.servers, "a", "b")
+				time.Sleep(time.Second)
+				c.crash(damaged)
+				c.start(damaged)
+				require.False(t, damaged.getStatus().Empty)
+			})
+		})
+	}
+}
+
+func TestDeletedReplicaIsNoLoss(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 4, groupCount: 2, replicaCount: 3}, func(t *testing.T, c *testCluster) {
+		c.commitToShard("a")
+		holders := c.listHolders(1)
+		moved := holders[0]
+		dropLoggedEntries(t, moved)
+		c.commitToShard("b")
+		for _, target := range [][]*testServer{c.listOthers(moved), holders} {
+			c.startMove(1, target)
+			c.finishMoves()
+			c.crash(moved)
+			c.start(moved)
+			require.False(t, moved.getStatus().Empty)
+			c.requireShard(target, "a", "b")
+		}
+	})
+}
