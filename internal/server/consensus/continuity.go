@@ -26,6 +26,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -207,13 +208,15 @@ func (n *Node) renewProof(view *membershipView) error {
 
 // registerAtRestartedPeer does not wait for the next renewal, because the peer may have rebooted, and this server may be the next.
 func (n *Node) registerAtRestartedPeer(p *peer) {
-	if !n.continuity.isRenewed.Load() || len(n.listRejoiningGroups(n.getView())) > 0 {
-		return
-	}
 	n.Group(0).startGoroutine(func() {
-		ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(surveyTimeout, 2))
+		ctx, cancel := context.WithTimeout(n.ctx, n.ExtendTimeout(registrationInterval, 2))
 		defer cancel()
-		n.registerIncarnation(ctx, wire.ClaimAtMeta, p.getAddress())
+		// The pool can still remember a refused connection.
+		for range periodic.ImmediateTicks(ctx, minSurveyInterval) {
+			if n.continuity.isRenewed.Load() && len(n.listRejoiningGroups(n.getView())) == 0 && n.registerIncarnation(ctx, wire.ClaimAtMeta, p.getAddress()) {
+				return
+			}
+		}
 	})
 }
 
@@ -221,13 +224,15 @@ type claimMethod = *rpc.Method[wire.IncarnationClaim, wire.WitnessRecord]
 
 // registerIncarnation replaces whatever value a witness has. It names that value, so that a request which outlives this
 // process cannot undo the claim of a later incarnation.
-func (n *Node) registerIncarnation(ctx context.Context, method claimMethod, address string) {
+func (n *Node) registerIncarnation(ctx context.Context, method claimMethod, address string) (isRegistered bool) {
 	claim := n.newClaim()
 	claim.Lineage, claim.LogPosition = claim.Lineage[max(len(claim.Lineage)-2, 0):], n.continuity.counter[logPositionWord].Load()
-	if record, err := method.Call(ctx, n.config.Pool, address, claim); err == nil && record.Value != n.sender.Incarnation {
+	record, err := method.Call(ctx, n.config.Pool, address, claim)
+	if err == nil && record.Value != n.sender.Incarnation {
 		claim.ExpectedValue = record.Value
-		_, _ = method.Call(ctx, n.config.Pool, address, claim) // The next round repeats it.
+		record, err = method.Call(ctx, n.config.Pool, address, claim)
 	}
+	return err == nil && record.Value == n.sender.Incarnation
 }
 
 // witnessRecords maps the addresses of witnesses to their answers.

@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -24,9 +26,14 @@ import (
 
 func TestRollingRebootNeedsNoPause(t *testing.T) {
 	runRestartScenario(t, 3, func(s *restartScenario, servers []*simcluster.Node) {
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+		defer cancel()
 		servers[2].Crash()
 		for step := range 6 {
 			s.requireService()
+			for !getConsensusStatus(servers[0]).CaughtUp || !getConsensusStatus(servers[1]).CaughtUp {
+				require.NoError(s, periodic.Sleep(ctx, 10*time.Millisecond))
+			}
 			servers[step%2].Stop()
 			servers[step%2].Reboot()
 			servers[step%2].Start()
