@@ -122,8 +122,8 @@ func newRevokeCommand(app *application) *cobra.Command {
 		Short: "End the access of a member or of one device, and start a new key epoch",
 		Long: `Revoke returns once every server refuses the member, and accepts new data only under a key that the
 member never had. Data written earlier stays under the old keys until 'volume rekey'. NAME can be
-group:G.`,
-		Example: "  blindfs member revoke alice --volume legal\n  blindfs member revoke bob --device laptop --all-volumes",
+group:G. For a lost device of an enrolled person, use 'person disable': revoke fails while it is enrolled.`,
+		Example: "  blindfs member revoke alice --volume legal\n  blindfs member revoke bob --all-volumes",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			if err := checkDeviceFlag(command, device); err != nil {

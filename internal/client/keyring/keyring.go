@@ -238,6 +238,9 @@ func (k *Keyring) GroupKey() VerifyingKey { return Group{k}.Key() }
 // IsReadOnly reports whether the servers refuse changes by the keyring's identity. It is not authenticated.
 func (k *Keyring) IsReadOnly() bool { return k.volume.IsReadOnly }
 
+// NeedsDeviceKey reports whether the servers enforce the identity's role only in requests that name it. It is not authenticated.
+func (k *Keyring) NeedsDeviceKey() bool { return k.volume.NeedsDeviceKey }
+
 // IsKeyRetired reports whether the servers refuse ciphertext until another epoch starts. It is not authenticated.
 func (k *Keyring) IsKeyRetired() bool { return k.volume.IsKeyRetired }
 

@@ -78,8 +78,9 @@ func (m *Manager) Disable(ctx context.Context, memberName string, options Disabl
 			return disabled, err
 		}
 		devices, remainderErr := removeAmbiguousDevices(selected, found.devices)
-		if found.isClusterAdministrator && options.Device == "" {
-			remainderErr = errors.Join(remainderErr, errcode.New(errcode.Exists, "%q still has a certificate that administers the cluster; run 'blindfs cluster revoke-admin'", memberName))
+		if found.isClusterAdministrator {
+			remainderErr = errors.Join(remainderErr, errcode.New(errcode.Exists,
+				"%q still has a certificate that administers the cluster, and a disabled device that holds it can use it; run 'blindfs cluster revoke-admin'", memberName))
 		}
 		if !isFirst && !slices.ContainsFunc(devices, isEnabled) {
 			return devices, remainderErr

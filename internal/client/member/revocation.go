@@ -1,11 +1,10 @@
 package member
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -31,20 +30,40 @@ type revocation struct {
 	isAbsent bool
 	// deviceKeys has the keys of the selected devices, whether approved or not.
 	deviceKeys [][]byte
+	// isPersonDevice is set if a selected device had the volume as a device of its person.
+	isPersonDevice bool
 	// groups has the groups of the volume, unless the member is denied there.
 	groups []keyring.Device
 }
 
 // Revoke ends the access of a member's device, which is given by name or fingerprint, cancels the invitations that
 // it has redeemed, and starts a key epoch. An empty device selects all of the member's devices and open invitations.
-// It fails, after all of that, if a group still gives the member access.
+// It fails, after all of that, if a group still gives the member access, or a later grant to its person would admit the device.
 func (m *Manager) Revoke(ctx context.Context, volume, memberName, device string) error {
 	r := &revocation{selection: selection{memberName, device}}
 	err := m.runRevocation(ctx, volume, r)
 	if err != nil && !r.isAbsent {
 		return err
 	}
-	return cmp.Or(m.checkNoGroupAccess(ctx, r.groups, r.selection), err)
+	if r.isPersonDevice {
+		err = m.checkDeviceDisabled(ctx, r.selection, r.deviceKeys)
+	}
+	return errors.Join(m.checkNoGroupAccess(ctx, r.groups, r.selection), err)
+}
+
+// checkDeviceDisabled follows a revocation of deviceKeys. It fails if that was for one device, which is enrolled and enabled.
+func (m *Manager) checkDeviceDisabled(ctx context.Context, selected selection, deviceKeys [][]byte) error {
+	if hasPeople, err := m.client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); err != nil || !hasPeople || selected.device == "" {
+		return err
+	}
+	enrolled, err := m.describeEnrolledDevices(ctx, selected.memberName)
+	for _, device := range enrolled {
+		if !device.IsDisabled && slices.ContainsFunc(deviceKeys, func(key []byte) bool { return bytes.Equal(key, device.Key[:]) }) {
+			return errcode.New(errcode.Exists, "device %q is revoked, but still enrolled, so the next 'group sync', 'group add' or 'member grant' for %q can admit it again; "+
+				"run 'blindfs person disable' with --device %v", device.Name, selected.memberName, device.Fingerprint())
+		}
+	}
+	return err
 }
 
 // runRevocation starts an epoch even if it finds only invitations. A concurrent approval then either commits first,
@@ -68,7 +87,7 @@ func (m *Manager) runRevocation(ctx context.Context, volume string, r *revocatio
 			if d.IsGroup && !isDenied {
 				r.groups = append(r.groups, d)
 			} else if !d.IsGroup && r.matches(d) {
-				r.deviceKeys = append(r.deviceKeys, d.Key[:])
+				r.deviceKeys, r.isPersonDevice = append(r.deviceKeys, d.Key[:]), r.isPersonDevice || d.IsPerson
 			}
 		}
 		err := r.check(volume, devices)
@@ -155,7 +174,8 @@ func (m *Manager) cancelInvitationsAbove(ctx context.Context, volume string, cur
 }
 
 // RevokeInAllVolumes is Revoke in each volume that the client can list, deleted ones included. It calls report, one
-// call at a time, with each volume that had the member. It fails if a revoked device is left in any volume.
+// call at a time, with each volume that had the member. It fails if a revoked device is left in any volume, or if
+// device stays enrolled.
 func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device string, report func(volume string)) error {
 	var (
 		calls        errgroup.Group
@@ -187,24 +207,27 @@ func (m *Manager) RevokeInAllVolumes(ctx context.Context, memberName, device str
 		return ctx.Err()
 	})
 	_ = calls.Wait() // The calls report through failures, so that each is printed.
+	var revokedKeys [][]byte
+	for key := range deviceKeys {
+		revokedKeys = append(revokedKeys, []byte(key))
+	}
 	switch err = errors.Join(append(failures, err)...); {
 	case err == nil && revokedCount == 0:
 		return errcode.New(errcode.NotFound, "no volume has such a device of member %q", memberName)
 	case err == nil:
-		return m.checkDevicesAbsent(ctx, slices.Collect(maps.Keys(deviceKeys)))
+		err = m.checkDevicesAbsent(ctx, revokedKeys)
+	}
+	if revokedCount > 0 {
+		err = errors.Join(err, m.checkDeviceDisabled(ctx, selection{memberName, device}, revokedKeys))
 	}
 	return err
 }
 
 // checkDevicesAbsent finds a device that has another member name in some volume, is in a volume that the client
 // cannot list, or was approved meanwhile.
-func (m *Manager) checkDevicesAbsent(ctx context.Context, deviceKeys []string) error {
+func (m *Manager) checkDevicesAbsent(ctx context.Context, deviceKeys [][]byte) error {
 	for batch := range slices.Chunk(deviceKeys, wire.MaxMembersPerRequest) {
-		request := &wire.FindDevicesRequest{}
-		for _, key := range batch {
-			request.DeviceKeys = append(request.DeviceKeys, []byte(key))
-		}
-		found, err := session.CallCluster(ctx, m.client, wire.FindDevices, request)
+		found, err := session.CallCluster(ctx, m.client, wire.FindDevices, &wire.FindDevicesRequest{DeviceKeys: batch})
 		if err != nil {
 			return fmt.Errorf("check that no volume is left: %w", err)
 		}

@@ -44,7 +44,7 @@ func (c *Client) OpenVolume(ctx context.Context, name string) (*Volume, error) {
 		return nil, err
 	}
 	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), newLoadedKeys(opened, sessionID))
-	v.isReadOnly.Store(opened.IsReadOnly())
+	v.followRole(opened)
 	return v, nil
 }
 
@@ -53,6 +53,14 @@ func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Vol
 	v := c.newVolume(name, format.VolumeID(opened.VolumeID()), newLoadedKeys(opened, 0))
 	v.HasOwnKeyring = true
 	return v
+}
+
+// followRole subjects v to the device's role, even if the client's certificate administers the cluster.
+func (v *Volume) followRole(opened *keyring.Keyring) {
+	v.isReadOnly.Store(opened.IsReadOnly())
+	if opened.NeedsDeviceKey() {
+		v.Client.meta.RestrictToDevice(uint64(v.ID), v.Client.config.Identity.VerifyingKey())
+	}
 }
 
 func (c *Client) newVolume(name string, id format.VolumeID, keys *loadedKeys) *Volume {
@@ -117,7 +125,7 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 	case !opened.HasRecord(current.lastRecord):
 		return v.newLostKeyError(current)
 	case opened.Epoch() < epoch && opened.IsKeyRenewable() && opened.IsReadOnly():
-		return errcode.New(errcode.PermissionDenied, "a device that holds the key of volume %q has lost its access, so a reader can take no lock until a writer changes the volume", v.name)
+		return errcode.New(errcode.PermissionDenied, "a device that holds the key of volume %q has lost its access, so a reader can take no lock until a writer changes the volume, or every server is upgraded", v.name)
 	case opened.Epoch() < epoch && (opened.IsKeyRenewable() || opened.IsKeyRetired() && opened.NeedsPrivateEpochs() && opened.CheckAdministrator() == nil):
 		return errKeyReplacementNeeded
 	case opened.Epoch() < epoch && opened.IsKeyRetired():
@@ -128,7 +136,7 @@ func (v *Volume) reloadKeyring(ctx context.Context, epoch uint32) error {
 	case opened.Epoch() > current.Epoch():
 		v.keys.CompareAndSwap(current, newLoadedKeys(opened, sessionID))
 	}
-	v.isReadOnly.Store(opened.IsReadOnly())
+	v.followRole(opened)
 	return nil
 }
 

@@ -54,7 +54,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, group uint32, m
 	if !isKnown {
 		leader = c.newEndpoint(c.getLeader(group))
 	}
-	response, address, err := route(ctx, c, group, leader, method, request)
+	response, address, err := route(ctx, c, group, leader, addDeviceKey(c, method, request), request)
 	if address != "" && (!isKnown && c.findLeader(group) == nil || address != leader.GetAddress()) {
 		c.setLeader(group, address)
 	}

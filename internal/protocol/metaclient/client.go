@@ -38,6 +38,8 @@ type Client struct {
 	// ownAddress is empty unless the caller is a metadata server.
 	ownAddress string
 	hasMutated atomic.Bool
+	// deviceKeys maps a volume ID to the key from RestrictToDevice.
+	deviceKeys sync.Map
 
 	mutex sync.RWMutex
 	// addresses is replaced, never modified.

@@ -37,6 +37,7 @@ func (call *serverCall) dispatchIfAuthorized(request Message) {
 		call.dispatchWhenReserved(request)
 		return
 	}
+	peer.DeviceName = call.deviceName
 	switch decide, err := server.authorizer.CheckRequest(peer, call.handler.name, request); {
 	case err != nil:
 		call.reply(nil, err)

@@ -37,7 +37,7 @@ func (m *Method[Request, Response]) StartForwarded(pool *Pool, proxyAddress, add
 
 // StartForwardedObserved is StartForwarded with a CallObserver, whose status events concern the proxy.
 func (m *Method[Request, Response]) StartForwardedObserved(pool *Pool, proxyAddress, address string, request *Request, response *Response, timeout Timeout, observer CallObserver) {
-	outer := &envelope{methodID: m.id, name: address, request: m.addMutationID(any(request).(Message))}
+	outer := &envelope{methodID: m.id, name: address, request: m.addPrefixes(any(request).(Message))}
 	if size := outer.request.SizeVT(); size > maxForwardedSize || len(address) > maxEnvelopeNameSize {
 		pool.reportFailure(observer, errcode.New(errcode.Unavailable, "%s request of %d bytes is too large to forward to %s", m.name, size, address))
 		return

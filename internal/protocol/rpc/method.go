@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -27,8 +28,11 @@ type descriptor struct {
 	isMutation           bool
 	isMaintenance        bool
 	isLongPoll           bool
-	// mutationID is set only by a caller, with WithMutationID.
+	// isForVolume is set if the request is a VolumeRequest.
+	isForVolume bool
+	// mutationID and deviceKey are set only by a caller, with WithMutationID and WithDeviceKey.
 	mutationID []byte
+	deviceKey  *[ed25519.PublicKeySize]byte
 }
 
 type messagePointer[T any] interface {
@@ -41,7 +45,8 @@ type messagePointer[T any] interface {
 func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
 	id uint16, name string, serverRole Role, callerRoles ...Role,
 ) *Method[Request, Response] {
-	return &Method[Request, Response]{descriptor{id: id, name: name, serverRole: serverRole, callerRoles: callerRoles}}
+	_, isForVolume := any((*Request)(nil)).(VolumeRequest)
+	return &Method[Request, Response]{descriptor{id: id, name: name, serverRole: serverRole, callerRoles: callerRoles, isForVolume: isForVolume}}
 }
 
 // AsMutation returns the method, declared as a change without an operation ID. So its caller cannot ask
@@ -74,7 +79,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, pool *Pool, addres
 	response := new(Response)
 	done := make(channelObserver, 1)
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), timeout: Timeout{Timer: progress.GetTimer(ctx)}, observer: done}
-	conn, message := m.getConn(pool, address), m.addMutationID(any(request).(Message))
+	conn, message := m.getConn(pool, address), m.addPrefixes(any(request).(Message))
 	callID, err := pool.startCall(conn, &call, message, timeout)
 	if err != nil {
 		return nil, err
@@ -148,7 +153,7 @@ func (d *descriptor) getConn(pool *Pool, address string) *clientConn {
 
 func (m *Method[Request, Response]) start(pool *Pool, conn *clientConn, request *Request, response *Response, payload *Buffer, timeout Timeout, observer CallObserver) {
 	call := pendingCall{method: &m.descriptor, response: any(response).(Message), payload: payload, timeout: timeout, observer: observer}
-	message := m.addMutationID(any(request).(Message))
+	message := m.addPrefixes(any(request).(Message))
 	if _, err := pool.startCall(conn, &call, message, timeout.Duration); err != nil {
 		pool.reportFailure(observer, notSentError{err})
 	}

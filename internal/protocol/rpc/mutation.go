@@ -29,29 +29,6 @@ func (m *Method[Request, Response]) WithMutationID(id []byte) *Method[Request, R
 	return &identified
 }
 
-// addMutationID returns the payload for request.
-func (d *descriptor) addMutationID(request Message) Message {
-	if len(d.mutationID) == 0 {
-		return request
-	}
-	return &identifiedRequest{Message: request, id: d.mutationID}
-}
-
-// identifiedRequest is only encoded.
-type identifiedRequest struct {
-	Message
-	id []byte
-}
-
-func (r *identifiedRequest) SizeVT() int { return 1 + len(r.id) + r.Message.SizeVT() }
-
-func (r *identifiedRequest) MarshalToSizedBufferVT(buffer []byte) (int, error) {
-	buffer[0] = mutationIDTag
-	offset := 1 + copy(buffer[1:], r.id)
-	size, err := r.Message.MarshalToSizedBufferVT(buffer[offset:])
-	return offset + size, err
-}
-
 // takeMutationID returns the request in payload. It binds the ID to the caller, the method and the request, so that
 // another request with the same ID cannot pass for one that was validated and applied.
 func (call *serverCall) takeMutationID(payload []byte) []byte {

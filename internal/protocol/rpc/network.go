@@ -48,6 +48,8 @@ type Peer struct {
 	// IsMember is set for a client whose certificate a metadata server issued. Its Name is its public
 	// key in hexadecimal. A client that the authority itself certified administers the cluster.
 	IsMember bool
+	// DeviceName is set only for an Authorizer: the Name of the member whose key the request has (see WithDeviceKey).
+	DeviceName string
 }
 
 // Conn is a byte stream to a peer. Close does not block, and interrupts Read and Write.

@@ -227,6 +227,8 @@ type serverCall struct {
 	payloadUserCount atomic.Int32
 	// mutation is nil unless the request has a mutation ID.
 	mutation *Mutation
+	// deviceName is empty unless the request has a device key.
+	deviceName string
 }
 
 // allocatePayload uses a pooled buffer for a borrowing handler, unless an observer could keep the request.
@@ -241,7 +243,7 @@ func (call *serverCall) allocatePayload() []byte {
 
 func (call *serverCall) dispatch(payload []byte) {
 	defer call.recoverPanic()
-	request, err := call.decodeRequest(call.takeMutationID(payload))
+	request, err := call.decodeRequest(call.takeMutationID(call.takeDeviceKey(payload)))
 	if err != nil {
 		call.reply(nil, fmt.Errorf("decode %s request: %w", call.handler.name, err))
 		return

@@ -899,7 +899,7 @@ type Volume struct {
 	Grant []byte `protobuf:"bytes,8,opt,name=grant,proto3" json:"grant,omitempty"`
 	// In CreateVolume: the first members, with all fields. A restored volume has its old ones.
 	Members []*Member `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
-	// In the reply to GetVolume: whether the caller has the role READER.
+	// In the reply to GetVolume: whether the device has the role READER.
 	IsReadOnly bool `protobuf:"varint,15,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// Set only in a listing of deleted volumes, in Unix seconds.
 	PurgeTime int64 `protobuf:"varint,30,opt,name=purge_time,json=purgeTime,proto3" json:"purge_time,omitempty"`
@@ -922,9 +922,12 @@ type Volume struct {
 	// In a listing for a device: its role.
 	Role Role `protobuf:"varint,98,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
 	// In the reply to GetVolume: it admits only its administrators, until one signs a record with the site epoch of a promotion.
-	NeedsReview   bool `protobuf:"varint,99,opt,name=needs_review,json=needsReview,proto3" json:"needs_review,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsReview bool `protobuf:"varint,99,opt,name=needs_review,json=needsReview,proto3" json:"needs_review,omitempty"`
+	// In the reply to GetVolume, from feature level 4 on: the caller's certificate administers the cluster, so its requests
+	// for the volume follow its device's role only if they have the device's key (see rpc.Method.WithDeviceKey).
+	NeedsDeviceKey bool `protobuf:"varint,100,opt,name=needs_device_key,json=needsDeviceKey,proto3" json:"needs_device_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -1100,6 +1103,13 @@ func (x *Volume) GetRole() Role {
 func (x *Volume) GetNeedsReview() bool {
 	if x != nil {
 		return x.NeedsReview
+	}
+	return false
+}
+
+func (x *Volume) GetNeedsDeviceKey() bool {
+	if x != nil {
+		return x.NeedsDeviceKey
 	}
 	return false
 }
@@ -1766,7 +1776,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
 	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x1b\n" +
-	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xd5\x05\n" +
+	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xff\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1792,7 +1802,8 @@ const file_cluster_proto_rawDesc = "" +
 	"grantGroup\x12!\n" +
 	"\fis_suspended\x18a \x01(\bR\visSuspended\x12!\n" +
 	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\x12!\n" +
-	"\fneeds_review\x18c \x01(\bR\vneedsReview\"\x8a\x02\n" +
+	"\fneeds_review\x18c \x01(\bR\vneedsReview\x12(\n" +
+	"\x10needs_device_key\x18d \x01(\bR\x0eneedsDeviceKey\"\x8a\x02\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

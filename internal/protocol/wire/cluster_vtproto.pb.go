@@ -1020,6 +1020,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsDeviceKey {
+		i--
+		if m.NeedsDeviceKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.NeedsReview {
 		i--
 		if m.NeedsReview {
@@ -2152,6 +2164,9 @@ func (m *Volume) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Role))
 	}
 	if m.NeedsReview {
+		n += 3
+	}
+	if m.NeedsDeviceKey {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5301,6 +5316,26 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsReview = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsDeviceKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsDeviceKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

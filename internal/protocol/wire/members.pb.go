@@ -1357,8 +1357,12 @@ type ReadAccessResponse struct {
 	// Replaces role while the volume is deleted and not yet purged.
 	RoleInDeletedVolume Role      `protobuf:"varint,90,opt,name=role_in_deleted_volume,json=roleInDeletedVolume,proto3,enum=blindfs.Role" json:"role_in_deleted_volume,omitempty"`
 	SiteRole            Site_Role `protobuf:"varint,100,opt,name=site_role,json=siteRole,proto3,enum=blindfs.Site_Role" json:"site_role,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The principal's role, even if the volume is deleted, or its members are suspended or await a review.
+	AssignedRole Role `protobuf:"varint,101,opt,name=assigned_role,json=assignedRole,proto3,enum=blindfs.Role" json:"assigned_role,omitempty"`
+	// The newest key, that of key_epoch - 1, is exposed and not otherwise retired.
+	IsKeyRenewable bool `protobuf:"varint,102,opt,name=is_key_renewable,json=isKeyRenewable,proto3" json:"is_key_renewable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadAccessResponse) Reset() {
@@ -1459,6 +1463,20 @@ func (x *ReadAccessResponse) GetSiteRole() Site_Role {
 		return x.SiteRole
 	}
 	return Site_PRIMARY
+}
+
+func (x *ReadAccessResponse) GetAssignedRole() Role {
+	if x != nil {
+		return x.AssignedRole
+	}
+	return Role_NONE
+}
+
+func (x *ReadAccessResponse) GetIsKeyRenewable() bool {
+	if x != nil {
+		return x.IsKeyRenewable
+	}
+	return false
 }
 
 // MemberCommand is a Raft command of the cluster group. Exactly one field is set.
@@ -2019,7 +2037,7 @@ const file_members_proto_rawDesc = "" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xc5\x04\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xa3\x05\n" +
 	"\x12ReadAccessResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2030,7 +2048,9 @@ const file_members_proto_rawDesc = "" +
 	"\rsession_owner\x18\a \x01(\tH\x00R\fsessionOwner\x88\x01\x01\x12h\n" +
 	"\x15nearby_session_owners\x18\b \x03(\v24.blindfs.ReadAccessResponse.NearbySessionOwnersEntryR\x13nearbySessionOwners\x12B\n" +
 	"\x16role_in_deleted_volume\x18Z \x01(\x0e2\r.blindfs.RoleR\x13roleInDeletedVolume\x12/\n" +
-	"\tsite_role\x18d \x01(\x0e2\x12.blindfs.Site.RoleR\bsiteRole\x1aF\n" +
+	"\tsite_role\x18d \x01(\x0e2\x12.blindfs.Site.RoleR\bsiteRole\x122\n" +
+	"\rassigned_role\x18e \x01(\x0e2\r.blindfs.RoleR\fassignedRole\x12(\n" +
+	"\x10is_key_renewable\x18f \x01(\bR\x0eisKeyRenewable\x1aF\n" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
@@ -2133,27 +2153,28 @@ var file_members_proto_depIdxs = []int32{
 	27, // 8: blindfs.ReadAccessResponse.nearby_session_owners:type_name -> blindfs.ReadAccessResponse.NearbySessionOwnersEntry
 	29, // 9: blindfs.ReadAccessResponse.role_in_deleted_volume:type_name -> blindfs.Role
 	30, // 10: blindfs.ReadAccessResponse.site_role:type_name -> blindfs.Site.Role
-	0,  // 11: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
-	2,  // 12: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
-	4,  // 13: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
-	6,  // 14: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
-	9,  // 15: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
-	10, // 16: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
-	11, // 17: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
-	12, // 18: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
-	18, // 19: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
-	31, // 20: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
-	0,  // 21: blindfs.MemberCommand.invite_person:type_name -> blindfs.Invitation
-	32, // 22: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
-	33, // 23: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
-	34, // 24: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
-	35, // 25: blindfs.MemberCommand.restore_people:type_name -> blindfs.PeoplePage
-	18, // 26: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	29, // 11: blindfs.ReadAccessResponse.assigned_role:type_name -> blindfs.Role
+	0,  // 12: blindfs.MemberCommand.create_invitation:type_name -> blindfs.Invitation
+	2,  // 13: blindfs.MemberCommand.redeem_invitation:type_name -> blindfs.RedeemInvitationRequest
+	4,  // 14: blindfs.MemberCommand.cancel_invitations:type_name -> blindfs.InvitationQuery
+	6,  // 15: blindfs.MemberCommand.add_members:type_name -> blindfs.AddMembersRequest
+	9,  // 16: blindfs.MemberCommand.stage_grants:type_name -> blindfs.StageGrantsRequest
+	10, // 17: blindfs.MemberCommand.start_epoch:type_name -> blindfs.StartEpochRequest
+	11, // 18: blindfs.MemberCommand.delete_volume:type_name -> blindfs.DeleteVolumeRequest
+	12, // 19: blindfs.MemberCommand.revoke_administrator:type_name -> blindfs.RevokeAdministratorRequest
+	18, // 20: blindfs.MemberCommand.finish_removal:type_name -> blindfs.AccessChange
+	31, // 21: blindfs.MemberCommand.disable_devices:type_name -> blindfs.DisableDevicesRequest
+	0,  // 22: blindfs.MemberCommand.invite_person:type_name -> blindfs.Invitation
+	32, // 23: blindfs.MemberCommand.enrol_device:type_name -> blindfs.EnrolDeviceRequest
+	33, // 24: blindfs.MemberCommand.add_grants:type_name -> blindfs.AddGrantsRequest
+	34, // 25: blindfs.MemberCommand.set_creator_grant:type_name -> blindfs.SetCreatorGrantRequest
+	35, // 26: blindfs.MemberCommand.restore_people:type_name -> blindfs.PeoplePage
+	18, // 27: blindfs.FollowAccessCommand.changes:type_name -> blindfs.AccessChange
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_members_proto_init() }

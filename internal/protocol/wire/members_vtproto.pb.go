@@ -1322,6 +1322,25 @@ func (m *ReadAccessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsKeyRenewable {
+		i--
+		if m.IsKeyRenewable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.AssignedRole != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssignedRole))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.SiteRole != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteRole))
 		i--
@@ -2353,6 +2372,12 @@ func (m *ReadAccessResponse) SizeVT() (n int) {
 	}
 	if m.SiteRole != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteRole))
+	}
+	if m.AssignedRole != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssignedRole))
+	}
+	if m.IsKeyRenewable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5788,6 +5813,45 @@ func (m *ReadAccessResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignedRole", wireType)
+			}
+			m.AssignedRole = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AssignedRole |= Role(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKeyRenewable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKeyRenewable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,3 +24,9 @@ const (
 	// MaxOwnReadLeases is the largest length of OwnReadLeases.Tokens.
 	MaxOwnReadLeases = 8
 )
+
+// GetVolume implements rpc.VolumeRequest.
+func (r *AcquireReadLeasesRequest) GetVolume() uint64 { return r.GetHolder().GetVolume() }
+
+// GetVolume implements rpc.VolumeRequest.
+func (r *RenewReadLeasesRequest) GetVolume() uint64 { return r.GetHolder().GetVolume() }

@@ -152,14 +152,23 @@ func TestWritersReplaceKeyOfDisabledDevice(t *testing.T) {
 				readerVolume := openVolume(t, reader)
 				_, err = readerVolume.Resolve(ctx, []string{"brief"})
 				require.NoError(t, err, "a reader needs no renewal")
-				_, err = readerVolume.SetLock(ctx, file, lock.Lock{Mode: lock.Shared, First: 200, Last: 299})
-				require.ErrorContains(t, err, "a reader can take no lock")
+				require.Empty(t, log.takeSealed())
+				for first := int64(200); first < 400; first += 100 { // The second request finds the gate's cache filled.
+					conflict, err := readerVolume.SetLock(ctx, file, lock.Lock{Mode: lock.Shared, First: first, Last: first + 9})
+					require.NoError(t, err, "a reader cannot renew, so its locks stay under the exposed key")
+					require.Nil(t, conflict)
+				}
+				log.takeSealed()
 
 				time.Sleep(2 * time.Second) // The shard releases the lock of the ended session.
 				require.NoError(t, change(ctx, writerVolume, file))
 				requireUnreadable(t, cluster, log.takeSealed(), log.findNewestEpoch(t, operator, volumeName, leaverConfig, nil))
 				_, err = readFile(t, openVolume(t, reader), file)
 				require.NoError(t, err)
+				time.Sleep(2 * time.Second) // A renewal waits for no gate.
+				_, err = readerVolume.SetLock(ctx, file, lock.Lock{Mode: lock.Shared, First: 400, Last: 409})
+				require.NoError(t, err)
+				requireUnreadable(t, cluster, log.takeSealed(), log.findNewestEpoch(t, operator, volumeName, leaverConfig, nil))
 			})
 		})
 	}

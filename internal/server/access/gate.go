@@ -69,7 +69,7 @@ type Gate struct {
 	promotionTime atomic.Pointer[time.Time]
 
 	roles                 sync.Map // membership -> wire.Role
-	keyEpochs             sync.Map // volume ID -> uint32
+	keyEpochs             sync.Map // volume ID -> keyState
 	sessionOwners         sync.Map // session ID -> certificate name, empty if it has ended
 	revokedAdministrators sync.Map // of certificate names
 	// roleChangeEpochs maps a membership to the key epoch that its last change started. No principal stands for any.
@@ -91,6 +91,12 @@ type Gate struct {
 type membership struct {
 	principal string
 	volume    uint64
+}
+
+// keyState has the KeyEpoch and IsKeyRenewable of a wire.ReadAccessResponse.
+type keyState struct {
+	lowestEpoch uint32
+	isRenewable bool
 }
 
 // NewGate returns a Gate and installs it in server. The caller runs Run for as long as it serves.
@@ -208,9 +214,7 @@ func (g *Gate) Authorize(ctx context.Context, caller rpc.Peer, requirement Requi
 		}
 	}
 	query := &wire.ReadAccessRequest{Volume: requirement.Volume, Session: requirement.Session}
-	if caller.IsMember {
-		query.Principal = caller.Name
-	}
+	query.Principal, _ = requirement.getPrincipalRole(caller)
 	answer, err := g.readFacts(ctx, query)
 	if err != nil {
 		return err
@@ -278,22 +282,34 @@ func loadFact[Key comparable, Value any](facts *sync.Map, key Key, value *Value)
 
 // loadCached fills in the facts that decideRequest needs, and reports whether the cache has them all.
 func (g *Gate) loadCached(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) bool {
-	needsRole := caller.IsMember && r.Scope != ScopeAny
+	principal, role := r.getPrincipalRole(caller)
+	needsRole := principal != ""
 	if g.leaseEnd.Load() == 0 || r.Scope != ScopeAny && g.hasLeaseEnded() {
 		return false
 	}
 	// Only a volume that is not deleted has a cached role or key epoch.
 	needsVolume := r.HasCiphertext || r.NewestKeyEpoch > 1 || !needsRole && r.Volume != 0
-	facts.Enrolled = true
+	var key keyState
 	// A group can raise a role without an entry of the access log.
-	return (!needsRole || loadFact(&g.roles, membership{caller.Name, r.Volume}, &facts.Role) && facts.Role >= r.Role) &&
-		(!needsVolume || loadFact(&g.keyEpochs, r.Volume, &facts.KeyEpoch)) &&
-		(facts.KeyEpoch == 0 || r.NewestKeyEpoch <= facts.KeyEpoch) &&
+	if needsRole && (!loadFact(&g.roles, membership{principal, r.Volume}, &facts.Role) || facts.Role < role) || needsVolume && !loadFact(&g.keyEpochs, r.Volume, &key) {
+		return false
+	}
+	facts.Enrolled, facts.AssignedRole, facts.KeyEpoch, facts.IsKeyRenewable = true, facts.Role, key.lowestEpoch, key.isRenewable
+	// A confirmation of the members can make a key renewable without an entry either.
+	return (facts.KeyEpoch == 0 || r.NewestKeyEpoch <= facts.KeyEpoch) && (!r.AllowsExposedKey || !hasStaleKey(r, facts)) &&
 		(r.Session == 0 || loadFact(&g.sessionOwners, r.Session, facts.SessionOwner))
+}
+
+func hasStaleKey(r Requirement, facts *wire.ReadAccessResponse) bool {
+	if r.AllowsExposedKey && facts.IsKeyRenewable && facts.Role == wire.Role_READER {
+		return r.HasCiphertext && r.KeyEpoch < facts.KeyEpoch-1
+	}
+	return r.HasCiphertext && r.KeyEpoch < facts.KeyEpoch
 }
 
 func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessResponse) error {
 	role := max(facts.Role, facts.RoleInDeletedVolume)
+	principal, expectedRole := r.getPrincipalRole(caller)
 	switch {
 	case caller.IsMember && r.Scope == ScopeEnrolled && !facts.Enrolled:
 		return errcode.New(errcode.PermissionDenied, "this device is a member of no volume: it is not approved yet, or it was revoked or disabled")
@@ -301,11 +317,13 @@ func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessRespons
 		return NewRoleError(fmt.Sprintf("%016x", r.Volume), role, r.Role)
 	case facts.VolumeDeleted && !r.AllowsDeletedVolume:
 		return errcode.New(errcode.PermissionDenied, "volume %016x was deleted", r.Volume)
+	case !caller.IsMember && principal != "" && facts.AssignedRole < expectedRole:
+		return NewRoleError(fmt.Sprintf("%016x", r.Volume), facts.AssignedRole, expectedRole)
 	case r.Session != 0 && (facts.SessionOwner == nil || *facts.SessionOwner != "" && *facts.SessionOwner != caller.Name):
 		return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", r.Session, caller.Name)
 	case r.Session != 0 && *facts.SessionOwner == "" && !r.AllowsEndedSession:
 		return errcode.New(errcode.SessionExpired, "session %d is over", r.Session)
-	case r.HasCiphertext && r.KeyEpoch < facts.KeyEpoch:
+	case hasStaleKey(r, facts):
 		return errcode.New(errcode.StaleKeyEpoch, "request has key epoch %d, expected at least %d", r.KeyEpoch, facts.KeyEpoch)
 	}
 	return nil
@@ -364,7 +382,7 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 		g.storeFact(&g.roles, membership{query.Principal, query.Volume}, answer.Role)
 	}
 	if query.Volume != 0 && !answer.VolumeDeleted {
-		g.storeFact(&g.keyEpochs, query.Volume, answer.KeyEpoch)
+		g.storeFact(&g.keyEpochs, query.Volume, keyState{answer.KeyEpoch, answer.IsKeyRenewable})
 	}
 	if answer.SessionOwner != nil {
 		g.storeFact(&g.sessionOwners, query.Session, *answer.SessionOwner)

@@ -43,6 +43,10 @@ type Requirement struct {
 	// NewestKeyEpoch is the highest epoch of the request's ciphertext. A gate that does not know it reads its source, so
 	// that a metadata server has applied the start of an epoch before it proposes data under it.
 	NewestKeyEpoch uint32
+	// AllowsExposedKey lets a reader, which cannot renew a key, seal the request under an exposed one.
+	AllowsExposedKey bool
+	// IsRelease admits a cluster administrator whose device has lost its role. No removal ends its sessions.
+	IsRelease bool
 	// IsPut admits a cluster administrator to a standby.
 	IsPut bool
 	// IsForBackup admits a cluster administrator to a fenced cluster.
@@ -62,6 +66,24 @@ func RequireRole(role wire.Role, volume uint64) Requirement {
 func (r Requirement) WithSession(session uint64) Requirement {
 	r.Session = session
 	return r
+}
+
+// markRelease sets IsRelease.
+func (r Requirement) markRelease() Requirement {
+	r.IsRelease = true
+	return r
+}
+
+// getPrincipalRole returns the member that needs a role, and that role, or "" for none. A cluster administrator needs
+// one only for its device's work on files, in a request that names the device.
+func (r Requirement) getPrincipalRole(caller rpc.Peer) (principal string, role wire.Role) {
+	switch {
+	case caller.IsMember && r.Scope != ScopeAny:
+		return caller.Name, r.Role
+	case caller.IsMember || r.Scope != ScopeVolume || r.Volume == 0 || r.IsRelease || r.Role == wire.Role_ADMIN && !r.HasCiphertext:
+		return "", wire.Role_NONE
+	}
+	return caller.DeviceName, min(r.Role, wire.Role_WRITER)
 }
 
 // WithKeyEpoch adds the requirement that epoch is not retired.
@@ -211,8 +233,8 @@ func listRules() []rule {
 			return requireReader(r.Volume, r.Snapshot, r.IsMirror).WithSession(r.Pin.GetSession())
 		}),
 		newRule(wire.SkipHole, func(r *wire.SkipHoleRequest) Requirement { return requireReader(r.Volume, 0, r.IsMirror).allowBackup() }),
-		newRule(wire.AcquireReadLeases, func(r *wire.AcquireReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
-		newRule(wire.RenewReadLeases, func(r *wire.RenewReadLeasesRequest) Requirement { return RequireRole(reader, r.Holder.GetVolume()) }),
+		newRoleRule(wire.AcquireReadLeases, reader),
+		newRoleRule(wire.RenewReadLeases, reader),
 		newRule(wire.GetQuota, func(r *wire.Quota) Requirement { return RequireRole(reader, r.Volume).allowBackup() }),
 		newRule(wire.ListSnapshots, func(r *wire.ListSnapshotsRequest) Requirement { return RequireRole(reader, r.Volume).allowBackup() }),
 		newRule(wire.ListChangedKeys, func(r *wire.ListChangedKeysRequest) Requirement {
@@ -224,7 +246,9 @@ func listRules() []rule {
 			if r.Freeze {
 				role = writer
 			}
-			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
+			requirement := RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
+			requirement.AllowsExposedKey, requirement.IsRelease = true, len(r.SealedLocks) == 0
+			return requirement
 		}),
 		newSnapshotRule(wire.GetInode),
 		newSnapshotRule(wire.ResolveNames),
@@ -243,10 +267,10 @@ func listRules() []rule {
 			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession())
 		}),
 		newRule(wire.Unpin, func(r *wire.UnpinRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession())
+			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession()).markRelease()
 		}),
 		newRule(wire.UpdateHolds, func(r *wire.UpdateHoldsRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Session)
+			return RequireRole(reader, r.Volume).WithSession(r.Session).markRelease()
 		}),
 
 		newRoleRule(wire.UpdateLease, writer),

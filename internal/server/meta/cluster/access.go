@@ -63,8 +63,12 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	answer := &wire.ReadAccessResponse{Version: accessVersion.get(reader), Changes: ListAccessChanges(reader, query.AfterVersion, maxChanges)}
 	answer.SiteRole = GetSite(reader).Role
 	deviceKey := decodePrincipal(query.Principal)
-	if volume := findVolume(reader, query.Volume); volume != nil && getPurgeTime(reader, volume.Name) == 0 {
-		answer.KeyEpoch = getLowestKeyEpoch(reader, volume)
+	volume := findVolume(reader, query.Volume)
+	if volume != nil && len(deviceKey) > 0 {
+		answer.AssignedRole = getRole(reader, deviceKey, volume.Name)
+	}
+	if volume != nil && getPurgeTime(reader, volume.Name) == 0 {
+		answer.KeyEpoch, answer.IsKeyRenewable = getLowestKeyEpoch(reader, volume), isKeyRenewable(reader, volume)
 		if len(deviceKey) > 0 {
 			answer.Role = getEffectiveRole(reader, deviceKey, volume.Name)
 		}

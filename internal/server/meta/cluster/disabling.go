@@ -185,8 +185,8 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 			}
 			return nil
 		}
-		if len(request.PageToken) == 0 && !peer.IsMember {
-			response.HasInvitations = len(listOpenInvitations(reader, request.MemberName)) > 0
+		if len(request.PageToken) == 0 {
+			response.HasInvitations = !peer.IsMember && len(listOpenInvitations(reader, request.MemberName)) > 0
 			response.IsClusterAdministrator = reader.Get(encodeAdministratorKey(request.MemberName)) != nil &&
 				!slices.Contains(readRevokedAdministrators(reader), request.MemberName)
 		}

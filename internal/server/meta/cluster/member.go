@@ -308,7 +308,9 @@ func (s *service) handleListMembers(ctx context.Context, peer rpc.Peer, request 
 				approval, _ := chain.DecodeApproval(signed)
 				member.Recipient = string(reader.Get(encodeRecipientKey(approval.GetRecipientHash())))
 			}
-			if request.IncludeGrants {
+			if request.IncludeGrants && member.IsDisabled {
+				member.Grant = []byte(chain.WithheldGrant)
+			} else if request.IncludeGrants {
 				member.Grant = reader.Get(encodeGrantKey(volume.Id, volume.KeyCommitment, deviceKey))
 			}
 			response.Members, size = append(response.Members, member), size+member.SizeVT()

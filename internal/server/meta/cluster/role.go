@@ -3,9 +3,11 @@ package cluster
 // A device has a role in a volume by its own approval, or through a group, which is a volume whose members are devices.
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
@@ -25,9 +27,17 @@ func getStoredRole(reader kv.Reader, holder []byte, volumeName string) wire.Role
 	return wire.Role_NONE
 }
 
+// getCallerDevice returns the device of a member's certificate, or else the one that the request names, which may be nil.
+func getCallerDevice(peer rpc.Peer, requestedKey []byte) []byte {
+	if peer.IsMember {
+		return decodePrincipal(peer.Name)
+	}
+	return requestedKey
+}
+
 // getRole returns the highest role of a device, whether or not the volume's members are suspended.
 func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
-	if isDisabledIn(reader, deviceKey, volumeName) {
+	if len(deviceKey) != ed25519.PublicKeySize || isDisabledIn(reader, deviceKey, volumeName) {
 		return wire.Role_NONE
 	}
 	role := getStoredRole(reader, deviceKey, volumeName)

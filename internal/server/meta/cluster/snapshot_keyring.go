@@ -65,15 +65,19 @@ func openKeyringTables(live kv.Reader, peer rpc.Peer, snapshotID uint64) (kv.Rea
 	if snapshotID == 0 {
 		return live, nil
 	}
-	prefix := encodeIDKey(prefixSnapshotKeyring, snapshotID)
-	var volume *wire.Volume
-	if value := live.Get(prefix); value != nil {
-		volume = findVolume(live, binary.BigEndian.Uint64(value))
-	}
+	volume := findSnapshotKeyringVolume(live, snapshotID)
 	if volume == nil || peer.IsMember && getEffectiveRole(live, decodePrincipal(peer.Name), volume.Name) == wire.Role_NONE {
 		return nil, errcode.New(errcode.NotFound, "keyring of snapshot %d", snapshotID)
 	}
-	return snapshotKeyringReader{live, prefix}, nil
+	return snapshotKeyringReader{live, encodeIDKey(prefixSnapshotKeyring, snapshotID)}, nil
+}
+
+// findSnapshotKeyringVolume returns the live volume of a snapshot that has its own keyring, or nil.
+func findSnapshotKeyringVolume(live kv.Reader, snapshotID uint64) *wire.Volume {
+	if value := live.Get(encodeIDKey(prefixSnapshotKeyring, snapshotID)); value != nil {
+		return findVolume(live, binary.BigEndian.Uint64(value))
+	}
+	return nil
 }
 
 // getSnapshotKeyring answers a GetVolumeRequest that names a snapshot.
@@ -86,7 +90,7 @@ func getSnapshotKeyring(live kv.Reader, peer rpc.Peer, request *wire.GetVolumeRe
 	if volume == nil {
 		return nil, errcode.New(errcode.NotFound, "volume %q in the keyring of snapshot %d", request.Name, request.Snapshot)
 	}
-	if !peer.IsMember || bytes.Equal(request.DeviceKey, decodePrincipal(peer.Name)) {
+	if bytes.Equal(request.DeviceKey, getCallerDevice(peer, request.DeviceKey)) && getRole(live, request.DeviceKey, findSnapshotKeyringVolume(live, request.Snapshot).Name) != wire.Role_NONE {
 		volume.Grant, volume.GrantGroup = findGrant(tables, volume, request.DeviceKey)
 	}
 	return volume, addKeyringPage(tables, volume, request)

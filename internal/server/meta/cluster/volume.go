@@ -227,21 +227,20 @@ func (s *service) handleDeleteVolume(ctx context.Context, origin *rpc.Mutation, 
 }
 
 // handleGetVolume does not tell a device whether a volume exists unless it is a member. Any device gets a group's
-// records, because it may have to wrap a volume's key to that group.
+// records, because it may have to wrap a volume's key to that group. A cluster administrator gets any volume's records, but
+// a grant only by the role of its device.
 func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *wire.GetVolumeRequest, memory rpc.ResponseMemory) (volume *wire.Volume, err error) {
 	if err := cmp.Or(validateName("volume name", request.Name), validateToken("device_key", request.DeviceKey)); err != nil {
 		return nil, err
 	}
+	needsDeviceKey := !peer.IsMember && len(request.DeviceKey) > 0 && s.features.HasLevel(format.FeatureLevel4)
 	err = s.group.ReadResponse(ctx, memory, func(reader kv.Reader) (err error) {
 		if request.Snapshot != 0 {
 			volume, err = getSnapshotKeyring(reader, peer, request)
 			return err
 		}
-		role, isGroup := wire.Role_ADMIN, chain.IsGroupName(request.Name)
-		if peer.IsMember {
-			role = getRole(reader, decodePrincipal(peer.Name), request.Name)
-		}
-		if role == wire.Role_NONE && !isGroup {
+		role, isGroup := getRole(reader, getCallerDevice(peer, request.DeviceKey), request.Name), chain.IsGroupName(request.Name)
+		if peer.IsMember && role == wire.Role_NONE && !isGroup {
 			return access.NewRoleError(strconv.Quote(request.Name), wire.Role_NONE, wire.Role_READER)
 		}
 		suspensionErr := checkMembersConfirmed(reader, request.Name)
@@ -257,7 +256,7 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 			return errcode.New(errcode.NotFound, "volume %q", request.Name)
 		}
 		volume.IsSuspended = isGroup && suspensionErr != nil
-		if !peer.IsMember || role != wire.Role_NONE && suspensionErr == nil {
+		if role != wire.Role_NONE && (!peer.IsMember || suspensionErr == nil) {
 			volume.Grant, volume.GrantGroup = findGrant(reader, volume, request.DeviceKey)
 		}
 		volume.IsKeyRetired = getLowestKeyEpoch(reader, volume) > volume.KeyEpoch
@@ -267,7 +266,7 @@ func (s *service) handleGetVolume(ctx context.Context, peer rpc.Peer, request *w
 		volume.IsKeyRenewable = isKeyRenewable(reader, volume)
 		volume.NeedsPrivateEpochs = needsPrivateEpochs(reader, volume.Name)
 		volume.NeedsReview = needsReview(reader, volume.Name)
-		volume.IsReadOnly = role == wire.Role_READER
+		volume.IsReadOnly, volume.NeedsDeviceKey = role == wire.Role_READER, needsDeviceKey
 		return addKeyringPage(reader, volume, request)
 	})
 	return volume, err

@@ -1,0 +1,130 @@
+package access_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/clienttest"
+	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/member"
+	"github.com/blindfs/blindfs/internal/client/naming"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
+
+const matterName = "matter"
+
+// createMatter lets alice administer the group and create a volume, which the cluster's administrator has only through the group.
+func (f *firm) createMatter(groupRole wire.Role) format.FileID {
+	ctx := f.Context()
+	require.NoError(f, f.administrator.SetCreationAllowed(ctx, groupName, true))
+	require.NoError(f, f.administrator.AddToGroup(ctx, groupName, []string{"alice"}, true))
+	require.NoError(f, f.alice.CreateVolumeAsPerson(ctx, matterName, naming.Folding(0)))
+	require.NoError(f, f.alice.GrantGroup(ctx, matterName, groupName, groupRole))
+	return createFile(f.T, f.openMatter(f.alice), "advice", []byte("privileged"))
+}
+
+func (f *firm) openMatter(device *client.Client) *client.Volume {
+	volume, err := device.OpenVolume(f.Context(), matterName)
+	require.NoError(f, err)
+	return volume
+}
+
+func TestAdministratorLosesFilesWithItsRole(t *testing.T) {
+	for name, remove := range map[string]func(f *firm) error{
+		"group remove": func(f *firm) error {
+			return f.alice.RemoveFromGroup(f.Context(), groupName, []string{keyring.AdministratorName})
+		},
+		"member deny": func(f *firm) error {
+			_, err := f.alice.Deny(f.Context(), matterName, keyring.AdministratorName)
+			return err
+		},
+		"person disable": func(f *firm) error {
+			_, err := f.operator.Disable(f.Context(), keyring.AdministratorName, member.DisableOptions{Device: "primary"})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFirm(t, func(f *firm) {
+				ctx := f.Context()
+				file := f.createMatter(wire.Role_WRITER)
+				_, err := f.alice.Deny(ctx, matterName, "bob") // The administrator's device gets a grant of its own.
+				require.NoError(f, err)
+				opened, leased := f.openMatter(f.administrator), f.openMatter(f.administrator)
+				clienttest.EnableReadLeases(leased)
+				for _, volume := range []*client.Volume{opened, leased, leased} {
+					_, err = readFile(f.T, volume, file)
+					require.NoError(f, err)
+				}
+
+				require.NoError(f, remove(f))
+				_, err = readFile(f.T, opened, file)
+				require.ErrorIs(f, err, errcode.PermissionDenied)
+				time.Sleep(wire.ReadLeaseDuration + wire.MaxRecallDelay)
+				_, err = readFile(f.T, leased, file)
+				require.ErrorIs(f, err, errcode.PermissionDenied)
+				restarted := f.cluster.Dial("restarted", nil)
+				_, err = restarted.OpenVolume(ctx, matterName)
+				require.ErrorIs(f, err, errcode.PermissionDenied)
+
+				_, err = session.CallCluster(ctx, restarted.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: uint64(opened.GetID()), Name: "keyless", Token: 1})
+				require.NoError(f, err)
+				_, err = session.Call(ctx, restarted.Client, format.GetVolumeShard(opened.GetID(), restarted.ShardCount()), wire.GetInode, &wire.GetInodeRequest{Volume: uint64(opened.GetID()), File: file[:]})
+				require.NoError(f, err, "work without keys needs no role")
+			})
+		})
+	}
+}
+
+func TestAdministratorThatIsReaderChangesNothing(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		file := f.createMatter(wire.Role_READER)
+		volume := f.openMatter(f.administrator)
+		require.ErrorIs(f, volume.CheckWritable(ctx), errcode.PermissionDenied)
+		require.ErrorIs(f, volume.WriteAt(ctx, file, []byte("forged"), 0), errcode.PermissionDenied)
+		require.ErrorIs(f, volume.Truncate(ctx, file, 0), errcode.PermissionDenied)
+		require.ErrorIs(f, volume.Unlink(ctx, format.RootID, "advice"), errcode.PermissionDenied)
+		contents, err := readFile(f.T, volume, file)
+		require.NoError(f, err)
+		require.Equal(f, "privileged", string(contents))
+
+		require.NoError(f, f.alice.GrantGroup(ctx, matterName, groupName, wire.Role_WRITER))
+		require.NoError(f, volume.WriteAt(ctx, file, []byte("new"), 0))
+	})
+}
+
+func TestDisablingDeviceNamesAdministratorCertificate(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		f.cluster.Dial("alice-certificate", func(config *client.Config) {
+			config.Network = f.cluster.Net.NewHost("alice-operator", rpc.Peer{Role: rpc.RoleClient, Name: "alice"})
+		})
+		disabled, err := f.operator.Disable(ctx, "alice", member.DisableOptions{Device: "alice"})
+		require.Len(f, disabled, 1)
+		require.ErrorContains(f, err, "revoke-admin")
+	})
+}
+
+func TestBackupHasNoGrantOfDisabledDevice(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		disableMember(f.T, f.operator, "bob")
+		group, err := f.operator.FetchVolume(f.Context(), chain.GroupPrefix+groupName)
+		require.NoError(f, err)
+		page, err := session.CallCluster(f.Context(), f.operator.Client, wire.ListMembers, &wire.ListMembersRequest{Volume: group.Id, KeyEpoch: group.KeyEpoch, IncludeGrants: true})
+		require.NoError(f, err)
+		require.Len(f, page.Members, 4)
+		for _, listed := range page.Members {
+			approval, err := chain.DecodeApproval(listed.Approval)
+			require.NoError(f, err)
+			require.Equal(f, approval.MemberName == "bob", string(listed.Grant) == chain.WithheldGrant, approval.MemberName)
+		}
+	})
+}
