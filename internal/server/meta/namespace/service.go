@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/admission"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -42,6 +43,8 @@ type service struct {
 	features *cluster.FeatureGate
 
 	reservations reservation.Table[address]
+	// changeGates is indexed by shard. Only the initial shards have names.
+	changeGates []*admission.Gate
 	// retainedRanges maps a volume ID to a retainedRange.
 	retainedRanges sync.Map
 }
@@ -51,6 +54,9 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	config.GracePeriod = cmp.Or(config.GracePeriod, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &service{Config: config, node: node, features: cluster.NewFeatureGate(node)}
+	for range config.ShardCount + 1 {
+		s.changeGates = append(s.changeGates, newChangeGate())
+	}
 	wire.GetInode.HandleWithMemory(server, s.getInode)
 	wire.ResolveNames.HandleWithMemory(server, s.resolveNames)
 	wire.ListNameEpochs.Handle(server, s.listNameEpochs)
@@ -121,9 +127,7 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 	shard := s.getVolumeShard(request.Volume)
 	var applied result
 	err = s.GetLeaseKeeper(shard).RunChange(ctx, func() (err error) {
-		if err = s.checkRecovery(ctx, shard, request); err == nil {
-			applied, err = s.proposeCommand(ctx, shard, command)
-		}
+		applied, err = s.proposeChange(ctx, peer, command)
 		return err
 	})
 	if err != nil {

@@ -24,16 +24,19 @@ type pendingPut struct {
 // Put stores those blocks of r that are not live, as unconfirmed blocks. It thus also completes a
 // partial fragment and replaces damaged blocks. It copies sealedBlocks, and blocks only under
 // backpressure or to read the index. useReserve lets it succeed when other puts fail with errcode.NoSpace.
+// A large put fails with errcode.Overloaded while the disk is far behind its session.
 //
 // done is called once, when every block of r is durable or the put has failed. It can run before Put
 // returns or among the log's callbacks, so it must not block, or call the store except for its statistics.
 func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserve bool, done func(error)) {
-	s.startPut(r, operation, sealedBlocks, useReserve, true, done)
+	if done = s.awaitBulkTurn(r, operation, done); done != nil {
+		s.startPut(r, operation, sealedBlocks, useReserve, true, done)
+	}
 }
 
-// TryPut is like Put, but does nothing and returns false if that would block.
+// TryPut is like Put, but does nothing and returns false if that would block. A large put always could.
 func (s *Store) TryPut(r Range, operation Operation, sealedBlocks []byte, useReserve bool, done func(error)) bool {
-	return !s.log.IsBacklogged() && s.startPut(r, operation, sealedBlocks, useReserve, false, done)
+	return r.BlockCount <= maxSmallPutBlocks && !s.log.IsBacklogged() && s.startPut(r, operation, sealedBlocks, useReserve, false, done)
 }
 
 func (s *Store) startPut(r Range, operation Operation, sealedBlocks []byte, useReserve, canWait bool, done func(error)) bool {

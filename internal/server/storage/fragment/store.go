@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/blindfs/blindfs/internal/base/admission"
 	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
@@ -89,6 +90,7 @@ type Store struct {
 
 	hashSeed maphash.Seed
 	stalls   stallDetector
+	bulkGate *admission.Gate
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
@@ -143,6 +145,7 @@ func Open(options Options) (*Store, error) {
 		indexCompactionNeeded: make(signal, 1),
 		indexBlocked:          make(signal, 1),
 		manifestGuard:         disk.NewManifestGuard(),
+		bulkGate:              newBulkGate(),
 		reserveLock:           make(semaphore, 1),
 		hashSeed:              maphash.MakeSeed(),
 		isFlushed:             true,

@@ -1,0 +1,49 @@
+package fragment
+
+import (
+	"context"
+	"time"
+
+	"github.com/blindfs/blindfs/internal/base/admission"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// The log is FIFO. So large puts enter it only as fast as the disk writes them, and small puts overtake those that wait.
+// A writer needs two of three copies and would not notice a slow server, which therefore refuses what it cannot keep up
+// with, and repairs that later. See journal/admission.md.
+const (
+	maxSmallPutBlocks = 16
+	// The log has large puts for bulkDelay, between minBulkBytes and maxBulkBytes. That is below the backlog at which it blocks.
+	bulkDelay    = 50 * time.Millisecond
+	minBulkBytes = format.FragmentBlocks * format.SealedBlockSize
+	maxBulkBytes = 28 << 20
+	// maxBulkBacklog is the wait of a session's large put from which its further ones are refused.
+	maxBulkBacklog = 2 * time.Second
+)
+
+func newBulkGate() *admission.Gate {
+	return &admission.Gate{MinCost: minBulkBytes, MaxCost: maxBulkBytes, TargetDelay: bulkDelay}
+}
+
+// awaitBulkTurn returns the callback that replaces done, or else fails the put and returns nil. Volumes take turns, and so do
+// the sessions of each. Repairs count as one session and are never refused.
+func (s *Store) awaitBulkTurn(r Range, operation Operation, done func(error)) func(error) {
+	if r.BlockCount <= maxSmallPutBlocks {
+		return done
+	}
+	request := admission.Request{Cost: int64(r.BlockCount) * format.SealedBlockSize, Flow: [2]any{r.Volume, operation.Session}}
+	if operation.Session != 0 {
+		request.MaxBacklog = maxBulkBacklog
+	}
+	// The admitted puts end with the log, and so does this wait.
+	permit, err := s.bulkGate.Acquire(context.Background(), request)
+	if err != nil {
+		done(errcode.New(errcode.Overloaded, "a large put of session %d has waited for the disk for over %v", operation.Session, maxBulkBacklog))
+		return nil
+	}
+	return func(err error) {
+		permit.Release(err)
+		done(err)
+	}
+}
