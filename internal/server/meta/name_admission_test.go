@@ -2,9 +2,11 @@ package meta
 
 import (
 	"crypto/rand"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -36,23 +38,29 @@ func TestBurstOfCreationsWaitsOutsideTheLog(t *testing.T) {
 		}
 
 		var creations errgroup.Group
+		var doneCount atomic.Int64
 		for slot := range creationCount {
 			request := newCreation(sessionID, slot)
 			creations.Go(func() error {
 				_, err := call(c, volumeShard, wire.ChangeNamespace, request)
+				doneCount.Add(1)
 				return err
 			})
 		}
 		time.Sleep(roundTrip / 4)
+		otherRequest := newCreation(otherSessionID, 0)
+		creations.Go(func() error {
+			_, err := call(&other, volumeShard, wire.ChangeNamespace, otherRequest)
+			assert.Less(c, doneCount.Load(), int64(creationCount/4), "creations that preceded that of another device")
+			return err
+		})
+		time.Sleep(roundTrip)
 		var unappliedCount int
 		for _, server := range c.servers {
 			unappliedCount = max(unappliedCount, len(server.node.Group(volumeShard).ListUnappliedCommands()))
 		}
-		require.Positive(c, unappliedCount)
-		require.Less(c, unappliedCount, 70)
-		start := time.Now()
-		mustCall(&other, volumeShard, wire.ChangeNamespace, newCreation(otherSessionID, 0))
-		require.Less(c, time.Since(start), 3*roundTrip, "the creation of another device")
+		assert.Positive(c, unappliedCount)
+		assert.Less(c, unappliedCount, creationCount/4, "commands in the log after the first round")
 		require.NoError(c, creations.Wait())
 	})
 }
