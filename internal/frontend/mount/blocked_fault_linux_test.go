@@ -30,6 +30,7 @@ func TestReadDoesNotWaitForBlockedFault(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, paused.command.Process.Signal(syscall.SIGSTOP))
+	defer paused.command.Process.Signal(syscall.SIGCONT) //nolint:errcheck // This is only for a failed test.
 	faultResult := make(chan error, 1)
 	go func() { faultResult <- unix.Mlock(mapping) }() // Unlike a load, this waits in a system call.
 	time.Sleep(500 * time.Millisecond)

@@ -42,6 +42,13 @@ func TestMain(m *testing.M) {
 	if path := os.Getenv(writerPathVariable); path != "" {
 		log.Fatalf("the buffered writer was not killed: %v", runBufferedWriter(path))
 	}
+	if os.Getenv(supervisorVariable) != "" {
+		superviseMounts()
+		return
+	}
+	if err := startSupervisor(); err != nil {
+		log.Fatalf("start the supervisor of the mounts: %v", err)
+	}
 	os.Exit(devclustertest.Run(m))
 }
 
@@ -93,6 +100,7 @@ func startUntracedMount(t *testing.T, cluster *devcluster.Cluster, flags ...stri
 	m := startMountWithWrapper(t, cluster, 0, []string{"setpriv", "--bounding-set=-sys_ptrace", "timeout", "--foreground", "--preserve-status", "0"}, flags...)
 	process, err := os.FindProcess(getChildID(t, m.command.Process.Pid))
 	require.NoError(t, err)
+	registerMount(t, process.Pid)
 	m.command = &exec.Cmd{Process: process, Stderr: m.command.Stderr} // Signals must reach the mount itself.
 	return m
 }
@@ -127,6 +135,7 @@ func startMountWithWrapper(t *testing.T, cluster *devcluster.Cluster, cloneFlags
 		m.exitError = command.Wait()
 	}()
 	require.NoError(t, <-started)
+	registerMount(t, command.Process.Pid)
 	t.Cleanup(func() {
 		m.waitUntilUnused()
 		err := m.stop()
@@ -203,6 +212,7 @@ func (m *mountProcess) waitUntilUnused() {
 
 func (m *mountProcess) stop() error {
 	_ = m.command.Process.Signal(syscall.SIGTERM)
+	_ = m.command.Process.Signal(syscall.SIGCONT)
 	<-m.exited
 	return m.exitError
 }

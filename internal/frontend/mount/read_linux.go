@@ -41,7 +41,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			byteCount = 0
 		}
 		if opened := f.handles.get(in.Fh); read == nil && byteCount < int(in.Size) && (byteCount > 0 || mayBeLaterPart) {
-			opened.recordShortCall(ctx, describeRead(opened, in), &f.ringOffsets)
+			opened.offsets.recordShortCall(ctx, &f.ringOffsets, describeRead(opened, in))
 		}
 		// go-fuse replaces the status of any reply that has a result, so an error would read as EOF.
 		if err == nil {

@@ -57,7 +57,7 @@ func countWrongRingReads(f *fixture) (wrongCount int) {
 	const shortSize, bufferSize, batchSize, roundCount = 1000, 16384, 8, 100
 	f.writeFile(f.onB("file"), repeatByte(0, bufferSize))
 	file := f.openFile(f.onB("file"), os.O_WRONLY)
-	reader := f.openFile(f.onA("file"), os.O_RDONLY)
+	reader := f.openFile(f.onA("file"), os.O_RDONLY|f.getRingOpenFlags())
 	operation := ringOperation{opcode: ringReadOpcode, descriptor: int32(reader.Fd()), count: bufferSize}
 	var isFinished atomic.Bool
 	var writer errgroup.Group
@@ -100,6 +100,9 @@ func testRingReadsPastEnd(f *fixture) {
 	openFlags := []int{0, unix.O_DIRECT, unix.O_NONBLOCK}
 	if testing.Short() { // An emulated kernel transfers only a few MB/s.
 		sizes, openFlags = []int{10, 4096, requestSize}, []int{unix.O_DIRECT}
+	}
+	if f.getRingOpenFlags() != 0 {
+		openFlags = []int{unix.O_DIRECT}
 	}
 	for _, size := range sizes {
 		f.writeFile(f.onB(fmt.Sprint(size)), string(newRandomBytes(size)))
@@ -144,8 +147,12 @@ func testRingBatchPastEnd(f *fixture) {
 		require.NoError(f, err)
 		return results
 	}
-	require.Equal(f, []int64{size, size}, readTwice(4*size))
-	require.Equal(f, []int64{size, size}, readTwice(2*requestSize))
+	expected := []int64{size, size}
+	if f.getRingOpenFlags() != 0 {
+		expected = []int64{-int64(unix.ESTALE), -int64(unix.ESTALE)}
+	}
+	require.Equal(f, expected, readTwice(4*size))
+	require.Equal(f, expected, readTwice(2*requestSize))
 }
 
 // The second read of each pair has the offset and size of a continuation.
@@ -167,11 +174,14 @@ func testSynchronousRereadsAreServed(f *fixture) {
 func testRingReadsRestAfterAppend(f *fixture) {
 	const record, recordCount = "record", 40
 	a, _ := f.openOnBothMounts("log")
-	buffer := make([]byte, 4096)
+	buffer, openFlags, reader := make([]byte, 4096), f.getRingOpenFlags(), a
 	for index := range recordCount {
 		f.writeString(a, record)
+		if openFlags != 0 { // A short count ends the untraced calls of such a descriptor.
+			reader = f.openFile(a.Name(), openFlags)
+		}
 		offset := index * len(record)
-		byteCount, err := newRingCall(ringReadOpcode)(int(a.Fd()), buffer[offset:], int64(offset))
+		byteCount, err := newRingCall(ringReadOpcode)(int(reader.Fd()), buffer[offset:], int64(offset))
 		require.NoError(f, err)
 		require.Equal(f, record, string(buffer[offset:][:byteCount]))
 	}
@@ -179,7 +189,7 @@ func testRingReadsRestAfterAppend(f *fixture) {
 
 func testRingWriteKeepsOrderOfParts(f *fixture) {
 	data := newRandomBytes(7 * requestSize / 2)[1:]
-	for _, flags := range []int{0, unix.O_DIRECT} {
+	for _, flags := range slices.Compact([]int{f.getRingOpenFlags(), unix.O_DIRECT}) {
 		byteCount, err := newRingCall(ringWriteOpcode)(int(f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags).Fd()), data, 0)
 		require.NoError(f, err)
 		require.Equal(f, len(data), byteCount)
@@ -190,7 +200,11 @@ func testRingWriteKeepsOrderOfParts(f *fixture) {
 // The result depends on the kernel's version.
 func testAsynchronousReadAtStaleSize(f *fixture) {
 	a, b := f.openOnBothMounts("file")
-	for offset, read := range []positionalCall{newRingCall(ringReadOpcode), newSubmitCall(submitReadOpcode)} {
+	ringRead := newRingCall(ringReadOpcode)
+	if f.getRingOpenFlags() != 0 {
+		ringRead = addDirectFlag(ringRead)
+	}
+	for offset, read := range []positionalCall{ringRead, newSubmitCall(submitReadOpcode)} {
 		f.writeString(b, "b")
 		buffer := make([]byte, 1)
 		if byteCount, err := read(int(a.Fd()), buffer, int64(offset)); !errors.Is(err, unix.ESTALE) {

@@ -24,12 +24,21 @@ func TestRingOffsets(t *testing.T) {
 		t.Run(mode, func(t *testing.T) {
 			f := newFixture(t, flags...)
 			f.rootA, f.rootB = f.rootB, f.rootA // Only the second mount has flags.
-			f.runCase("Writes", testRingWritesAtCurrentOffset)
-			f.runCase("Reads", testRingReadsAtCurrentOffset)
+			if f.getRingOpenFlags() == 0 {
+				f.runCase("Writes", testRingWritesAtCurrentOffset)
+				f.runCase("Reads", testRingReadsAtCurrentOffset)
+				f.runCase("ExplicitOffsets", func(f *fixture) { testRingRepeatsExplicitOffset(f, 0) })
+				f.runCase("FirstCallAfterRead", testFirstRingCallAfterRead)
+			} else {
+				f.runCase("RefusalWithoutDirectFlag", testRingIsRefusedWithoutDirectFlag)
+			}
 			f.runCase("RefusalAtStaleSize", testRingRefusalKeepsAppendedData)
-			f.runCase("ExplicitOffsets", testRingRepeatsExplicitOffset)
-			f.runCase("FirstCallAfterRead", testFirstRingCallAfterRead)
+			f.runCase("DirectExplicitOffsets", func(f *fixture) { testRingRepeatsExplicitOffset(f, unix.O_DIRECT) })
 			f.runCase("Appends", testRingAppendsAtCurrentOffset)
+			if flags == nil {
+				f.rootA = startUntracedMount(t, f.cluster).path
+				f.runCase("ProtectedCaller", testRingCallsOfProtectedCaller)
+			}
 		})
 	}
 }
@@ -41,13 +50,55 @@ func runAtCurrentOffset(f *fixture, opcode uint8, file *os.File, buffer []byte) 
 	return string(buffer[:byteCount])
 }
 
-// advancesRingOffset does not rely on the mount's own measurement.
+// advancesRingOffset does not rely on the mount's own measurement. It appends, which the mount serves on every kernel.
 func advancesRingOffset(f *fixture, openFlags int) bool {
-	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE|openFlags)
+	file := f.openFile(f.onA("offset"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND|openFlags)
 	runAtCurrentOffset(f, ringWriteOpcode, file, []byte("x"))
 	offset, err := file.Seek(0, io.SeekCurrent)
 	require.NoError(f, err)
 	return offset != 0
+}
+
+// getRingOpenFlags returns the flags without which the mount refuses io_uring on this kernel: 0 or O_DIRECT.
+func (f *fixture) getRingOpenFlags() int {
+	if advancesRingOffset(f, 0) {
+		return 0
+	}
+	return unix.O_DIRECT
+}
+
+// The test is for a kernel that never advances the offset. A call at offset -1 sends the same requests as one at offset 0.
+func testRingIsRefusedWithoutDirectFlag(f *fixture) {
+	f.writeFile(f.onA("file"), "contents")
+	file := f.openFile(f.onA("file"), os.O_RDWR)
+	for _, opcode := range []uint8{ringReadOpcode, ringWriteOpcode} {
+		for _, offset := range []int64{-1, 0, 3} {
+			for _, size := range []int{3, 5 * requestSize / 2} {
+				_, err := newRingCall(opcode)(int(file.Fd()), make([]byte, size), offset)
+				require.ErrorIs(f, err, unix.ESTALE, "opcode %d, offset %d, size %d", opcode, offset, size)
+			}
+		}
+	}
+	f.requireWholeCall(unix.Pwrite, file, []byte("C"), 0)
+	require.NoError(f, file.Sync())
+	f.requireContents("file", "Contents")
+}
+
+// The mount cannot tell this caller's read(2) from its reads through io_uring.
+func testRingCallsOfProtectedCaller(f *fixture) {
+	f.writeFile(f.onA("file"), "0123456789")
+	file := f.openFile(f.onA("file"), os.O_RDWR)
+	require.Equal(f, "0123456789", runAtCurrentOffset(f, ringReadOpcode, f.openFile(file.Name(), os.O_RDONLY), make([]byte, 35)))
+	require.Equal(f, "0123", runAtCurrentOffset(f, ringReadOpcode, file, make([]byte, 4)))
+	if f.getRingOpenFlags() == 0 {
+		require.Equal(f, "4567", runAtCurrentOffset(f, ringReadOpcode, file, make([]byte, 4)))
+		return
+	}
+	for _, opcode := range []uint8{ringReadOpcode, ringWriteOpcode} {
+		_, err := newRingCall(opcode)(int(file.Fd()), make([]byte, 4), -1)
+		require.ErrorIs(f, err, unix.ESTALE, "opcode %d", opcode)
+	}
+	f.requireContents("file", "0123456789")
 }
 
 func testRingWritesAtCurrentOffset(f *fixture) {
@@ -81,7 +132,7 @@ func testRingReadsAtCurrentOffset(f *fixture) {
 
 // The kernel follows a failed write past its size with a truncate to that size.
 func testRingRefusalKeepsAppendedData(f *fixture) {
-	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
+	file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|f.getRingOpenFlags())
 	require.Equal(f, "one", runAtCurrentOffset(f, ringWriteOpcode, file, []byte("one")))
 	require.NoError(f, file.Sync())
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND)
@@ -94,8 +145,8 @@ func testRingRefusalKeepsAppendedData(f *fixture) {
 	f.requireContents("file", "one..........")
 }
 
-func testRingRepeatsExplicitOffset(f *fixture) {
-	file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE)
+func testRingRepeatsExplicitOffset(f *fixture, openFlags int) {
+	file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE|openFlags)
 	for _, record := range []string{"one", "two", "six"} {
 		buffer := make([]byte, len(record))
 		_, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte(record), 0)

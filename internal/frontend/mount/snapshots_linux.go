@@ -232,7 +232,7 @@ func (h *snapshotHandler) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffe
 		return h.cache.storeIntoMappings(ctx, opened, in, buffer[:byteCount])
 	})
 	if opened := h.handles.get(in.Fh); in.ReadFlags&fuse.READ_LOCKOWNER != 0 && (status != fuse.OK || byteCount < int(in.Size)) {
-		opened.recordShortCall(h.lifetime, describeRead(opened, in), &h.ringOffsets)
+		opened.offsets.recordShortCall(h.lifetime, &h.ringOffsets, describeRead(opened, in))
 	}
 	if status != fuse.OK {
 		return nil, status

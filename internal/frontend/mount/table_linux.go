@@ -242,8 +242,7 @@ type openHandle struct {
 	openTime logicalTime
 	// baseGeneration is the plaintext generation whose size the kernel had at the open, or at a later lock.
 	baseGeneration atomic.Uint64
-	// mayRepeatOffset is set if io_uring may send a request at the offset of an earlier one: see ringOffsets.
-	mayRepeatOffset atomic.Bool
+	offsets        offsetHistory
 	// hasOverwrittenCall is set once a write has got errOverwritten, until the next lock.
 	hasOverwrittenCall atomic.Bool
 	splitWrites        splitWrites

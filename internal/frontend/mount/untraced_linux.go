@@ -5,7 +5,7 @@ package mount
 // open, or since the handle's last lock, the untraced requests on that handle get ESTALE, and change nothing. A call that has
 // transferred bytes returns their count.
 //
-// They also get ESTALE where the kernel may have sent a wrong offset: see ringOffsets. For writes of the same mount, see writeOrder.
+// They also get ESTALE where the kernel may have sent a wrong offset: see ring_offsets_linux.go. For writes of the same mount, see writeOrder.
 
 import (
 	"context"
@@ -23,29 +23,14 @@ import (
 // errUntraced is not EOPNOTSUPP, after which io_uring would repeat a read.
 const errUntraced = errnoError(syscall.ESTALE)
 
-// hasSuspectOffsets reports whether an untraced request of a thread may have a wrong offset. A kernel thread, such as that
-// of a loop device, does not use io_uring.
-func (h *openHandle) hasSuspectOffsets(ctx context.Context, threadID uint32, offsets *ringOffsets) bool {
-	return (h.mayRepeatOffset.Load() || !offsets.areAdvanced(ctx, 0)) && !caller.IsKernelThread(threadID)
-}
-
 // checkRead precedes a reply with data to a direct READ.
 func (h *openHandle) checkRead(ctx context.Context, request caller.DataRequest, offsets *ringOffsets, hasForeignChange bool) error {
-	if hasForeignChange || h.hasSuspectOffsets(ctx, request.ThreadID, offsets) {
-		if _, isTraced := request.TraceCall(ctx); !isTraced {
+	if hasForeignChange || h.offsets.needsCheck(ctx, offsets, request.OpenFlags) {
+		if call, isTraced := request.TraceCall(ctx); !isTraced && (hasForeignChange || !h.offsets.admitRequest(request, getRequestSource(request, call))) {
 			return errUntraced
 		}
 	}
 	return nil
-}
-
-// recordShortCall precedes a reply after which the call of request has transferred only some of its bytes.
-func (h *openHandle) recordShortCall(ctx context.Context, request caller.DataRequest, offsets *ringOffsets) {
-	if !offsets.areAdvanced(ctx, request.OpenFlags) && !h.mayRepeatOffset.Load() {
-		if _, isTraced := request.TraceCall(ctx); !isTraced {
-			h.mayRepeatOffset.Store(true)
-		}
-	}
 }
 
 // renewHandle follows the grant of a lock through opened, and makes its untraced requests accept the changes up to current.
@@ -61,8 +46,14 @@ func (f *fileSystem) renewHandle(ctx context.Context, file *node, opened *openHa
 }
 
 // applyUntracedWrite commits at once, because a refusal must reach the write's caller.
-func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
-	if opened.hasOverwrittenCall.Load() || opened.hasSuspectOffsets(ctx, in.Pid, &f.ringOffsets) {
+func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, mayBeAtEnd bool) error {
+	if opened.hasOverwrittenCall.Load() {
+		return errUntraced
+	}
+	// An append has the kernel's size as its offset, and only a read could use the offset that it fails to advance.
+	isAppend := mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 && !opened.isReadWrite
+	if request := describeWrite(opened, in); !isAppend && opened.offsets.needsCheck(ctx, &f.ringOffsets, in.Flags) &&
+		!opened.offsets.admitRequest(request, getRequestSource(request, call)) {
 		return errUntraced
 	}
 	if in.Flags&syscall.O_APPEND != 0 && f.mayBeFull(in.Size) { // A foreign append before the next request would tear the record.

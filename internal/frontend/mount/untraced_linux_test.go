@@ -112,6 +112,10 @@ func TestUntracedCallsWorkUntilForeignChange(t *testing.T) {
 		{"Submit", tracingRoot, newSubmitCall(submitReadOpcode), newSubmitCall(submitWriteOpcode)},
 	} {
 		f.rootA, f.isUntraceable = caller.root, caller.name != "Submit"
+		if caller.name == "Ring" && f.getRingOpenFlags() != 0 {
+			f.runCase("RingRefusal", testRingIsRefusedWithoutDirectFlag)
+			continue
+		}
 		for name, test := range map[string]func(*fixture){
 			"ReadDuringOverwrite":  func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read) },
 			"CallsAfterChange":     func(f *fixture) { testCallsAfterForeignChange(f, caller.read, caller.write) },

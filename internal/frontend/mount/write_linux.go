@@ -37,7 +37,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		defer func() {
 			if end == 0 && (position.previous != nil || position.remainder != nil) {
 				file.kernel.recordPossibleEnd(in.Offset)
-				opened.recordShortCall(ctx, describeWrite(opened, in), &f.ringOffsets)
+				opened.offsets.recordShortCall(ctx, &f.ringOffsets, describeWrite(opened, in))
 			}
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
@@ -73,7 +73,7 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 	}
 	err := ctx.Err()
 	if err == nil {
-		err = f.applyUntracedWrite(ctx, file, opened, in, data, position.mayBeAtEnd)
+		err = f.applyUntracedWrite(ctx, file, opened, in, call, data, position.mayBeAtEnd)
 	}
 	if err == nil {
 		f.splitCalls.recordPart(in, position.mayBeAtEnd && call.Number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.

@@ -39,6 +39,10 @@ func TestUntracedWriteDoesNotMixWithOverwrite(t *testing.T) {
 		if caller.name == "Ring" { // That mount traces other calls.
 			f.runCase("UnreadableBufferRace", func(f *fixture) { testRacingOverwritesAreSerial(f, writeBeforeUnreadablePage) })
 		}
+		if caller.name == "Ring" && f.getRingOpenFlags() != 0 { // Writes with O_DIRECT may mix.
+			f.runCase("RingRefusal", testRingIsRefusedWithoutDirectFlag)
+			continue
+		}
 		f.runCase(caller.name+"Race", func(f *fixture) { testRacingOverwritesAreSerial(f, caller.write) })
 		f.runCase(caller.name+"BlockedCall", func(f *fixture) { testOverwriteEndsBlockedCall(f, pager, caller.write) })
 		f.runCase(caller.name+"ReturnedCall", func(f *fixture) { testOverwriteEndsNoLaterCall(f, caller.write) })

@@ -57,6 +57,30 @@ func IsKernelThread(threadID uint32) bool {
 	return status != "" && !strings.Contains(status, "\nVmSize:")
 }
 
+// IsRingWorker reports whether a thread is known to be a worker or a submission thread of io_uring. That needs no right to trace it.
+func IsRingWorker(threadID uint32) bool {
+	const ringWorkerFlag = 0x10 // PF_IO_WORKER
+	return parseThreadFlags(ReadStatFields(threadID))&ringWorkerFlag != 0
+}
+
+// IsExiting reports whether a thread is known to have started its exit.
+func IsExiting(threadID uint32) bool {
+	return parseThreadFlags(ReadStatFields(threadID))&exitingFlag != 0
+}
+
+// exitingFlag is PF_EXITING.
+const exitingFlag = 0x4
+
+// parseThreadFlags returns the PF_ flags in a result of ReadStatFields, or 0.
+func parseThreadFlags(fields [][]byte) uint64 {
+	const flagsIndex = 6
+	if len(fields) <= flagsIndex {
+		return 0
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 32)
+	return flags
+}
+
 // HasExited reports whether a thread is known to have exited.
 func HasExited(threadID uint32) bool {
 	return threadID != 0 && errors.Is(unix.Kill(int(threadID), 0), unix.ESRCH)
@@ -84,14 +108,13 @@ func IsProcessKilled(threadID uint32) bool {
 // isExitingBySignal also finds a signal that is no longer pending, such as that of abort(3). /proc shows the
 // exit status only to a process with the same user ID or CAP_SYS_PTRACE.
 func isExitingBySignal(threadID uint32) bool {
-	const flagsIndex, exitStatusIndex, exitingFlag = 6, 49, 0x4 // That flag is PF_EXITING.
+	const exitStatusIndex = 49
 	fields := ReadStatFields(threadID)
 	if len(fields) <= exitStatusIndex {
 		return false
 	}
-	flags, _ := strconv.ParseUint(string(fields[flagsIndex]), 10, 32)
 	status, _ := strconv.ParseUint(string(fields[exitStatusIndex]), 10, 32)
-	return flags&exitingFlag != 0 && syscall.WaitStatus(status).Signaled()
+	return parseThreadFlags(fields)&exitingFlag != 0 && syscall.WaitStatus(status).Signaled()
 }
 
 // ReadStatusField returns a number from /proc/THREAD/status, or 0 if the thread is not visible.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 
 	"al.essio.dev/pkg/shellescape"
 	"golang.org/x/sys/unix"
@@ -20,6 +19,8 @@ const yamaNoAttach = 3
 type traceEnvironment struct {
 	yamaScope     int
 	hasCapability bool
+	// overridesFileModes is set if the process can open /proc/PID/syscall of another user, whose mode is 0400.
+	overridesFileModes bool
 	// hasCapableRootParent is set if the process is root's, and its parent has CAP_SYS_PTRACE.
 	hasCapableRootParent bool
 	// isCapabilityBounded is set if the bounding set lacks CAP_SYS_PTRACE, so that sudo cannot grant it.
@@ -33,7 +34,8 @@ func CheckTraceRight(allowsOtherUsers bool) error {
 	yamaScope, _ := strconv.Atoi(strings.TrimSpace(string(text)))
 	hasCapableRootParent := os.Geteuid() == 0 && ReadStatusField(uint32(os.Getppid()), "CapPrm", 16)&(1<<unix.CAP_SYS_PTRACE) != 0
 	boundingBit, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_SYS_PTRACE, 0, 0, 0)
-	return traceEnvironment{yamaScope, hasTraceCapability(), hasCapableRootParent, boundingBit == 0}.checkOptions(allowsOtherUsers)
+	overridesFileModes := hasCapability(unix.CAP_DAC_READ_SEARCH) || hasCapability(unix.CAP_DAC_OVERRIDE)
+	return traceEnvironment{yamaScope, hasCapability(unix.CAP_SYS_PTRACE), overridesFileModes, hasCapableRootParent, boundingBit == 0}.checkOptions(allowsOtherUsers)
 }
 
 func (e traceEnvironment) checkOptions(allowsOtherUsers bool) error {
@@ -42,6 +44,9 @@ func (e traceEnvironment) checkOptions(allowsOtherUsers bool) error {
 	switch {
 	case e.yamaScope >= yamaNoAttach:
 		cause, remedy = "kernel.yama.ptrace_scope is 3", "set it to 2 or less in /etc/sysctl.d, and reboot"
+	case allowsOtherUsers && !e.overridesFileModes:
+		return errcode.New(errcode.InvalidArgument, "the mount may not trace its callers, because --allow-other admits other users, "+
+			"whose system calls only root can read; mount as root, or once for each user")
 	case e.hasCapability:
 		return nil
 	case e.yamaScope > 0:
@@ -69,9 +74,9 @@ func buildCapableCommand() string {
 	}, os.Args[1:]...))
 }
 
-// hasTraceCapability reports whether this process has CAP_SYS_PTRACE.
-var hasTraceCapability = sync.OnceValue(func() bool {
+// hasCapability reports whether this process has a capability below 32.
+func hasCapability(capability int) bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0
-})
+	return err == nil && sets[0].Effective&(1<<capability) != 0
+}
