@@ -41,7 +41,7 @@ func (f *File) recordFailure(cause error) {
 	failure := &commitFailure{cause: cause, followsIncomplete: v.incompleteFiles.Contains(f.id)}
 	v.incompleteFiles.Add(f.id, failure)
 	v.recordSources(f, failure)
-	for _, other := range v.openFiles[f.id] {
+	for _, other := range v.openFiles[v.getKey(f.id)] {
 		other.unreportedFailure.Store(failure)
 	}
 	f.buffer.mutex.Lock()
@@ -102,9 +102,6 @@ func (f *File) RecordLossOfKilledWriter() {
 		f.volume.RecordUnreportedLoss(fmt.Errorf("the writes of a killed process to file %v: %w", f.id, failure.cause))
 	}
 }
-
-// RecordUnreportedLoss keeps the first failure of a commit of which its writer may not learn, for Close to return.
-func (v *Volume) RecordUnreportedLoss(err error) { v.unreportedLoss.CompareAndSwap(nil, &err) }
 
 // Link is vfs.Inodes.Link, but fails for an incomplete file.
 func (v *Volume) Link(ctx context.Context, scope lock.Scope, id, parent format.FileID, name string, replace bool) (namespace.Info, error) {

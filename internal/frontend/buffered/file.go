@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -28,7 +27,7 @@ type File struct {
 	unreportedFailure atomic.Pointer[commitFailure]
 	// RecordFlushError sets this.
 	hasReturnedFlushError atomic.Bool
-	// openNumber is Volume.openCount after the open.
+	// openNumber is Group.openCount after the open.
 	openNumber uint64
 	isRead     atomic.Bool
 }
@@ -45,22 +44,12 @@ func (v *Volume) OpenFile(id format.FileID, isWritable bool) *File {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.openCount++
-	f.openNumber, v.openFiles[id] = v.openCount, append(v.openFiles[id], f)
+	key := v.getKey(id)
+	f.openNumber, v.openFiles[key] = v.openCount, append(v.openFiles[key], f)
 	if failure, isIncomplete := v.incompleteFiles.Peek(id); isIncomplete && !failure.isReported.Load() {
 		f.unreportedFailure.Store(failure)
 	}
 	return f
-}
-
-func (v *Volume) removeFile(f *File) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if hasBeenRead(f) {
-		v.closedReaders.Add(f.id, v.openCount)
-	}
-	if v.openFiles[f.id] = slices.DeleteFunc(v.openFiles[f.id], func(other *File) bool { return other == f }); len(v.openFiles[f.id]) == 0 {
-		delete(v.openFiles, f.id)
-	}
 }
 
 // RequireHistory returns the handle for a change through f that bypasses Apply.

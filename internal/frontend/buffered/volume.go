@@ -20,13 +20,10 @@ package buffered
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
@@ -39,90 +36,45 @@ import (
 // method that depends on contents and that Volume does not override.
 type Volume struct {
 	*vfs.Inodes
-	isWriteBack bool
-	// lifetime is the context of commits, which must not end with the call that started them.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-
-	prefetchedChunks *semaphore.Weighted
-	bufferedBlocks   *semaphore.Weighted
+	*Group
+	id format.VolumeID
 
 	// spaceLimits is empty without write-back.
 	spaceLimits []*spaceLimit
 
 	// incompleteFiles has the last failed commit of each incomplete file.
 	incompleteFiles *lru.Cache[format.FileID, *commitFailure]
-	unreportedLoss  atomic.Pointer[error]
 
-	mutex sync.Mutex
-	// openFiles is empty without write-back. Each list is in the order of opening, so only its first File can have buffered writes.
-	openFiles map[format.FileID][]*File
-	openCount uint64
-	// closedReaders has openCount at the last Close of a File that had been read.
-	closedReaders *lru.Cache[format.FileID, uint64]
-	// sourceFailures has the failed commits that PrepareDiscard has not reported for each source.
-	sourceFailures *lru.Cache[format.FileID, []*commitFailure]
 	// commitCount numbers the commits as they end, and lastCommits has the highest number among the
-	// files with the same first byte of their ID.
+	// files with the same first byte of their ID. Group.mutex guards it.
 	commitCount atomic.Uint64
 	lastCommits [256]uint64
 }
 
-// New returns a Volume that writes through unless isWriteBack is set. The caller closes it.
+// New returns the only Volume of a new Group, which the caller closes.
 func New(volume *vfs.Inodes, isWriteBack bool) *Volume {
-	v := NewLazy(volume, isWriteBack)
+	v := NewGroup(isWriteBack).NewVolume(0, volume)
 	for _, limit := range v.spaceLimits {
 		limit.refreshLimit(v.lifetime)
 	}
 	return v
 }
 
-// NewLazy is New, but leaves the query for free space to the first write.
-func NewLazy(volume *vfs.Inodes, isWriteBack bool) *Volume {
-	v := &Volume{
-		Inodes:           volume,
-		isWriteBack:      isWriteBack,
-		prefetchedChunks: semaphore.NewWeighted(maxPrefetchedChunks),
-		bufferedBlocks:   semaphore.NewWeighted(maxBufferedBlocks),
-		openFiles:        map[format.FileID][]*File{},
-	}
+// NewVolume sends no request. It replaces any earlier Volume with id, which must have no open File.
+func (g *Group) NewVolume(id format.VolumeID, volume *vfs.Inodes) *Volume {
+	v := &Volume{Inodes: volume, Group: g, id: id}
 	v.incompleteFiles, _ = lru.New[format.FileID, *commitFailure](maxIncompleteFiles)
-	v.closedReaders, _ = lru.New[format.FileID, uint64](maxSourceFiles)
-	v.sourceFailures, _ = lru.New[format.FileID, []*commitFailure](maxSourceFiles)
-	if isWriteBack {
+	if g.isWriteBack {
 		v.spaceLimits = v.newSpaceLimits()
 	}
-	v.lifetime, v.endLifetime = context.WithCancel(context.Background())
 	return v
 }
 
-// HasFailures reports whether a failed commit still affects a later call or Close.
-func (v *Volume) HasFailures() bool {
-	return v.incompleteFiles.Len() > 0 || v.sourceFailures.Len() > 0 || v.unreportedLoss.Load() != nil
-}
+func (v *Volume) getKey(id format.FileID) fileKey { return fileKey{v.id, id} }
 
-// Close commits the changes of the Files that are still open, and stops when ctx ends. It also fails after RecordUnreportedLoss.
-func (v *Volume) Close(ctx context.Context) error {
-	defer v.endLifetime()
-	err := v.SyncAll(ctx)
-	if loss := v.unreportedLoss.Load(); loss != nil {
-		err = errors.Join(err, *loss)
-	}
-	return err
-}
-
-// SyncAll commits the buffered writes of every file. It also fails if an open File has lost writes earlier.
-func (v *Volume) SyncAll(ctx context.Context) (err error) {
-	for _, writer := range v.startAllCommits() {
-		syncErr := writer.waitForCommit(ctx)
-		if failure := writer.getFailure(); failure != nil {
-			syncErr = failure.cause
-		}
-		if syncErr != nil {
-			err = errors.Join(err, fmt.Errorf("file %v: %w", writer.id, syncErr))
-		}
-	}
-	return err
+// HasState reports whether v has a File that can buffer writes, or an incomplete file. Otherwise NewVolume may replace it.
+func (v *Volume) HasState() bool {
+	return v.incompleteFiles.Len() > 0 || slices.ContainsFunc(v.listWriters(), func(f *File) bool { return f.volume == v })
 }
 
 // WaitForCommit returns once each buffered write of a file is committed or discarded. It fails only if ctx ends.
@@ -203,7 +155,7 @@ func (v *Volume) hasOneFile(id format.FileID) bool {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return len(v.openFiles[id]) == 1
+	return len(v.openFiles[v.getKey(id)]) == 1
 }
 
 // findWriter returns the File that can have buffered writes to a file, or nil.
@@ -213,35 +165,10 @@ func (v *Volume) findWriter(id format.FileID) *File {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if files := v.openFiles[id]; len(files) > 0 && files[0].buffer != nil {
+	if files := v.openFiles[v.getKey(id)]; len(files) > 0 && files[0].buffer != nil {
 		return files[0]
 	}
 	return nil
-}
-
-// listWriters returns each result of findWriter.
-func (v *Volume) listWriters() (writers []*File) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for _, files := range v.openFiles {
-		if files[0].buffer != nil {
-			writers = append(writers, files[0])
-		}
-	}
-	return writers
-}
-
-// startAllCommits returns listWriters.
-func (v *Volume) startAllCommits() []*File {
-	writers := v.listWriters()
-	for _, writer := range writers {
-		writer.buffer.mutex.Lock()
-		if len(writer.buffer.pending.batch) > 0 {
-			writer.buffer.timer.Reset(0)
-		}
-		writer.buffer.mutex.Unlock()
-	}
-	return writers
 }
 
 func (v *Volume) recordCommit(id format.FileID) {

@@ -62,8 +62,8 @@ func newWriteBuffer(f *File) *writeBuffer {
 }
 
 var (
-	errBatchFull = errors.New("the batch has no room for the write")
-	errSpaceLow  = errors.New("the free space is within its margin")
+	errBatchFull  = errors.New("the batch has no room for the write")
+	errUnbuffered = errors.New("the free space is within its margin, or the group is closing")
 )
 
 // Buffer is Apply, but returns before the commit if write-back may buffer change. It does not keep the change's data.
@@ -78,7 +78,7 @@ func (f *File) Buffer(ctx context.Context, origin Origin, change content.Change)
 		return nil
 	}
 	defer f.volume.finishSpace(space)
-	if errors.Is(err, errSpaceLow) {
+	if errors.Is(err, errUnbuffered) {
 		return f.commitChange(ctx, origin, change)
 	}
 	return f.recordChangeReport(err)
@@ -104,7 +104,7 @@ func (f *File) addToBatch(ctx context.Context, origin Origin, change content.Cha
 	return err
 }
 
-// tryAddToBatch checks the space under the mutex. So a later countSpace that exceeds a limit commits this change first.
+// tryAddToBatch checks the space and Group.isClosing under the mutex. So a later Close, or a countSpace that exceeds a limit, commits this change.
 func (f *File) tryAddToBatch(origin Origin, change content.Change, release func(), space spaceUse) error {
 	b := f.buffer
 	b.mutex.Lock()
@@ -112,8 +112,8 @@ func (f *File) tryAddToBatch(origin Origin, change content.Change, release func(
 	switch {
 	case b.failure != nil:
 		return b.failure.cause
-	case f.volume.isSpaceLow():
-		return errSpaceLow
+	case f.volume.isSpaceLow() || f.volume.isClosing.Load():
+		return errUnbuffered
 	case len(b.pending.batch) == content.MaxBatchLength || b.pending.space.blockCount+space.blockCount > maxBatchBlocks:
 		return errBatchFull
 	case len(b.pending.batch) == 0:

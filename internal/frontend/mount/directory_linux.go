@@ -73,13 +73,13 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 	}
 	id := f.nodes.get(in.NodeId).id
 	out.Fh = f.handles.add(&openHandle{fileID: id, hold: f.volume.Open(id)})
-	f.directoryWatches.addWatch(f.nodes.get(in.NodeId), out.Fh, in.Pid)
+	f.directoryWatches.addWatch(f, f.nodes.get(in.NodeId), f.handles.get(out.Fh), in.Pid)
 	return fuse.OK
 }
 
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, directory *node) error {
-		f.directoryWatches.recordListing(in.Fh)
+		f.directoryWatches.recordListing(f.handles.get(in.Fh))
 		position := &f.handles.get(in.Fh).listing
 		position.mutex.Lock()
 		defer position.mutex.Unlock()
@@ -98,6 +98,6 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 }
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	f.directoryWatches.removeWatch(in.Fh)
+	f.directoryWatches.removeWatch(f.handles.get(in.Fh))
 	f.handles.release(in.Fh)
 }

@@ -71,6 +71,7 @@ func AttachDrive(ctx context.Context, session *vfs.Client, mountpoint string, op
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), connection: s.connection, startTime: time.Now(),
 		byID: map[format.VolumeID]*driveVolume{}, byName: map[string]*driveVolume{},
 	}
+	s.buffers = buffered.NewGroup(options.WriteBack)
 	usesLeases := options.Leases.isEnabled(ctx, s.logger)
 	d.root = driveRoot{d.RawFileSystem, d}
 	d.set = session.NewVolumeSet(func(volume *vfs.Volume) { prepareVolume(volume.Inodes(), usesLeases) })
@@ -125,7 +126,7 @@ func (d *drive) lookUpVolume(ctx context.Context, name string, out *fuse.EntryOu
 		d.lastSlot = d.lastSlot%(slotCount-1) + 1
 	}
 	nodes := newNodeTableAt(rootLocation{d.lastSlot * nodesPerSlot, getVolumeInodeNumber(reference.ID), "/" + name}, reference.Root, d.options.Owner)
-	f := newFileSystem(d.connection, buffered.NewLazy(reference.Volume.Inodes(), d.options.WriteBack), nodes)
+	f := newFileSystem(d.connection, d.buffers.NewVolume(reference.ID, reference.Volume.Inodes()), nodes)
 	volume := &driveVolume{newSnapshotHandler(probeHandler{f}), name, reference}
 	d.byID[reference.ID], d.byName[name] = volume, volume
 	d.bySlot.Store(d.lastSlot, volume)
@@ -153,12 +154,12 @@ func (d *drive) Forget(nodeID, lookupCount uint64) {
 
 // removeVolume keeps a volume that has been looked up again, or has a failed commit to report.
 func (d *drive) removeVolume(volume *driveVolume) {
-	if volume.cache.waitForEviction(d.lifetime) != nil || volume.cache.stores.waitForAll(d.lifetime) != nil || volume.volume.SyncAll(d.lifetime) != nil {
+	if volume.cache.waitForEviction(d.lifetime) != nil || volume.cache.stores.waitForAll(d.lifetime) != nil {
 		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.byID[volume.reference.ID] != volume || !volume.isForgotten() || volume.volume.HasFailures() {
+	if d.byID[volume.reference.ID] != volume || !volume.isForgotten() || volume.volume.HasState() {
 		return
 	}
 	d.bySlot.Delete(getVolumeSlot(volume.nodes.rootNodeID))

@@ -27,11 +27,10 @@ type fileSystem struct {
 	// fileLookups has the last regular file that each thread has looked up.
 	fileLookups *lru.Cache[uint32, lookupResult]
 
-	nodes            *nodeTable
-	handles          handleTable
-	cache            *pageCache
-	capacity         capacityCache
-	directoryWatches directoryWatches
+	nodes    *nodeTable
+	handles  handleTable
+	cache    *pageCache
+	capacity capacityCache
 	// exitReleases maps the lockOwnerKey of a killed process to a channel, which is closed once its locks are released.
 	exitReleases sync.Map
 	splitCalls   *splitCalls

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -25,6 +26,7 @@ func TestEndOfMount(t *testing.T) {
 	rootB := startMount(t, cluster).path
 	for name, test := range map[string]func(*fixture, *mountProcess){
 		"CommitsStores":       testUnmountCommitsStores,
+		"ConcurrentWriter":    testUnmountKeepsAcknowledgedWrites,
 		"ReportsLostStores":   testUnmountReportsLostStores,
 		"ReportsEarlierLoss":  testUnmountReportsEarlierLoss,
 		"ReportsKilledWriter": testUnmountReportsLossBeforeKill,
@@ -62,6 +64,19 @@ func testUnmountCommitsStores(f *fixture, m *mountProcess) {
 	copy(f.mapShared(f.openFile(f.onA("file"), os.O_RDWR), 3), "new")
 	require.NoError(f, m.stop())
 	require.Equal(f, "new", readFile(f.T, f.onB("file")))
+}
+
+func testUnmountKeepsAcknowledgedWrites(f *fixture, m *mountProcess) {
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.writeString(log, ".")
+	require.NoError(f, m.command.Process.Signal(unix.SIGTERM))
+	acknowledgedSize := 1
+	for ; writeWithFlags(log, ".", 0, 0) == nil; time.Sleep(100 * time.Microsecond) {
+		acknowledgedSize++
+	}
+	<-m.exited
+	require.NoError(f, m.exitError)
+	require.GreaterOrEqual(f, len(readFile(f.T, f.onB("log"))), acknowledgedSize)
 }
 
 func testUnmountReportsLostStores(f *fixture, m *mountProcess) {

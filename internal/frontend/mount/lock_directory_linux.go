@@ -31,11 +31,12 @@ const (
 
 // watchedDirectory is an open directory on which its opener can have a flock.
 type watchedDirectory struct {
-	directory *node
-	handle    uint64
-	openerID  uint32
-	processID uint32
-	openTime  time.Time
+	fileSystem *fileSystem
+	directory  *node
+	handle     *openHandle
+	openerID   uint32
+	processID  uint32
+	openTime   time.Time
 
 	mutex sync.Mutex
 	// descriptors has the names in /proc/PID/fdinfo that showed the directory's inode number.
@@ -67,7 +68,7 @@ func (d *directoryWatches) listWatched() []*watchedDirectory {
 	return d.watched
 }
 
-func (d *directoryWatches) addWatch(directory *node, handle uint64, openerID uint32) {
+func (d *directoryWatches) addWatch(f *fileSystem, directory *node, handle *openHandle, openerID uint32) {
 	processID := uint32(caller.ReadStatusField(openerID, "Tgid", 10))
 	if processID == 0 {
 		return
@@ -77,20 +78,20 @@ func (d *directoryWatches) addWatch(directory *node, handle uint64, openerID uin
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.watched = append(slices.Clip(d.watched), &watchedDirectory{directory: directory, handle: handle, openerID: openerID, processID: processID, openTime: time.Now()})
+	d.watched = append(slices.Clip(d.watched), &watchedDirectory{fileSystem: f, directory: directory, handle: handle, openerID: openerID, processID: processID, openTime: time.Now()})
 }
 
 // removeWatch also releases the lock of handle.
-func (d *directoryWatches) removeWatch(handle uint64) {
+func (d *directoryWatches) removeWatch(handle *openHandle) {
 	d.removeWatchIf(handle, func(*watchedDirectory) bool { return true })
 }
 
 // recordListing stops the watch of an unlocked directory, because a walk keeps many listed ones open.
-func (d *directoryWatches) recordListing(handle uint64) {
+func (d *directoryWatches) recordListing(handle *openHandle) {
 	d.removeWatchIf(handle, func(w *watchedDirectory) bool { return !w.isLocked() })
 }
 
-func (d *directoryWatches) removeWatchIf(handle uint64, shouldRemove func(*watchedDirectory) bool) {
+func (d *directoryWatches) removeWatchIf(handle *openHandle, shouldRemove func(*watchedDirectory) bool) {
 	watched := d.listWatched()
 	index := slices.IndexFunc(watched, func(w *watchedDirectory) bool { return w.handle == handle && shouldRemove(w) })
 	if index < 0 {
@@ -118,13 +119,13 @@ func (w *watchedDirectory) isLocked() bool {
 }
 
 // waitForDirectoryLocks precedes a request. It returns once the cluster has the directory locks of the caller's
-// process and of its ancestors.
-func (f *fileSystem) waitForDirectoryLocks(ctx context.Context, threadID uint32) error {
-	for _, w := range f.directoryWatches.listWatched() {
-		mirror, isVisible := f.updateMirror(w)
+// process and of its ancestors, in all volumes.
+func (c *connection) waitForDirectoryLocks(ctx context.Context, threadID uint32) error {
+	for _, w := range c.directoryWatches.listWatched() {
+		mirror, isVisible := w.fileSystem.updateMirror(w)
 		if mirror == nil {
 			if !isVisible && (threadID == w.openerID || time.Since(w.openTime) > descriptorInstallTimeout) {
-				f.directoryWatches.removeWatch(w.handle)
+				c.directoryWatches.removeWatch(w.handle)
 			}
 			continue
 		}

@@ -200,12 +200,9 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 	}
 	use := lockUse{owner: change.Owner, handle: in.Fh, isFlock: change.IsFlock}
 	if change.Mode != lock.Exclusive {
-		// This can release bytes, so buffered writes come first, to any file that the lock may guard.
-		// Their handles report a failed commit.
 		f.synchronizeFile(file)
-		f.cache.rejectFencedStores()
-		if err := f.volume.SyncAll(ctx); ctx.Err() != nil {
-			return nil, cmp.Or(err, ctx.Err())
+		if err := f.prepareUnlock(ctx); err != nil { // This can release bytes.
+			return nil, err
 		}
 	}
 	if isLMDBLock, err := f.isLMDBLock(ctx, file, change); err != nil {
@@ -234,6 +231,23 @@ func (f *fileSystem) tryLock(ctx context.Context, file *node, in *fuse.LkIn) (*l
 	return conflict, err
 }
 
+// prepareUnlock precedes the release of a lock, which can guard any file of any volume. It fails only if ctx ends.
+func (c *connection) prepareUnlock(ctx context.Context) error {
+	for _, f := range c.tree.listFileSystems() {
+		f.cache.rejectFencedStores()
+	}
+	c.waitForDeferredStores()
+	_ = c.buffers.SyncAll(ctx) // The handles that wrote report a failed commit.
+	return ctx.Err()
+}
+
+// waitForDeferredStores returns early only once c.lifetime has ended, after which no lock is released.
+func (c *connection) waitForDeferredStores() {
+	for _, f := range c.tree.listFileSystems() {
+		_ = f.cache.stores.waitForAll(c.lifetime)
+	}
+}
+
 // synchronizeFile makes the kernel write back and drop the file's cached pages, so that mappings are
 // coherent across mounts that lock. It fails only if the kernel has no such pages.
 func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nodeID, 0, 0) }
@@ -260,8 +274,7 @@ func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, opened *
 // releaseLocks ends the locks that were taken through uses.
 func (f *fileSystem) releaseLocks(file *node, uses ...lockUse) {
 	for _, use := range uses {
-		f.cache.rejectFencedStores()
-		_ = f.volume.SyncAll(f.lifetime) // The handles that wrote report a failed commit.
+		_ = f.prepareUnlock(f.lifetime) // No lock is released after that context has ended.
 		ctx, cancel := context.WithTimeout(f.lifetime, closeTimeout)
 		_, err := f.volume.SetLock(ctx, file.id, lock.Lock{IsFlock: use.isFlock, Last: lock.MaxOffset, Owner: use.owner, Handle: use.handle})
 		cancel()

@@ -120,7 +120,7 @@ func (o *ownership) acquireFence(ctx context.Context, handleID uint64, opened *o
 // releaseOwnership follows the eviction of the file's pages. Lost fences poison the file, and are kept until that ends.
 // A release that times out continues in the background.
 func (c *pageCache) releaseOwnership(file *node, o *ownership) {
-	_ = c.stores.waitForAll(c.lifetime) // No lock is released after that context has ended.
+	c.waitForDeferredStores()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	var unlocks []lock.Lock
@@ -129,7 +129,7 @@ func (c *pageCache) releaseOwnership(file *node, o *ownership) {
 	}
 	if o.fences = nil; len(unlocks) > 0 {
 		if file.pages.hasReaders() {
-			_ = c.volume.SyncAll(c.lifetime) // A mutex in the mapping can guard other files. Their handles report a failed commit.
+			_ = c.buffers.SyncAll(c.lifetime) // A mutex in the mapping can guard other files. Their handles report a failed commit.
 		}
 		releaseFences := func() { _, _ = o.fenceLocks.SetLock(c.lifetime, o.fenceID, unlocks...) }
 		if err := o.fenceLocks.CheckLocks(c.lifetime, o.fenceID); !errors.Is(err, errcode.LockLost) || !c.mappings.poisonFile(file.id, releaseFences) {

@@ -35,9 +35,8 @@ func newPageCache(f *fileSystem) *pageCache {
 }
 
 // rejectFencedStores precedes the release of a lock. If that was lost, stores into mappings must fail now, because they
-// would apply afterwards. Deferred ones end before the release in either case.
+// would apply afterwards.
 func (c *pageCache) rejectFencedStores() {
-	defer func() { _ = c.stores.waitForAll(c.lifetime) }() // No lock is released after that context has ended.
 	if !c.volume.HasLostLocks() {
 		return
 	}
@@ -48,7 +47,7 @@ func (c *pageCache) rejectFencedStores() {
 	}
 }
 
-// commitFinalStores follows the end of c.lifetime, which evicts every page. The Close of c.volume reports a failed commit.
+// commitFinalStores follows the end of c.lifetime, which evicts every page. The Close of c.buffers reports a failed commit.
 func (c *pageCache) commitFinalStores(ctx context.Context) error {
 	defer c.stores.endLifetime()
 	var err error

@@ -40,6 +40,8 @@ const (
 // connection is the state of a mount that all of its volumes share.
 type connection struct {
 	kernel  *fuse.Server
+	tree    mountedTree
+	buffers *buffered.Group
 	prober  *prober
 	options Options
 	logger  *slog.Logger
@@ -52,9 +54,10 @@ type connection struct {
 	readers  readerSet
 	activity activityMonitor
 	// mappedCaches has the page caches with pages that a read can have as its destination.
-	mappedCaches mappedCaches
-	ringOffsets  ringOffsets
-	requestSize  int
+	mappedCaches     mappedCaches
+	ringOffsets      ringOffsets
+	directoryWatches directoryWatches
+	requestSize      int
 
 	copySlots *semaphore.Weighted
 	// transferSlots enforces maxRequestMemory.
@@ -73,7 +76,6 @@ type mountedTree interface {
 // Server is a mounted volume or drive.
 type Server struct {
 	*connection
-	tree        mountedTree
 	mountpoint  string
 	endLifetime context.CancelFunc
 	stopped     chan struct{}
@@ -94,7 +96,9 @@ func Mount(ctx context.Context, volume *vfs.Inodes, mountpoint string, options O
 		return nil, err
 	}
 	s.disableRecovery = prepareVolume(volume, options.Leases.isEnabled(ctx, s.logger))
-	f := newFileSystem(s.connection, buffered.New(volume, options.WriteBack), newNodeTable(root, options.Owner))
+	bufferedVolume := buffered.New(volume, options.WriteBack)
+	s.buffers = bufferedVolume.Group
+	f := newFileSystem(s.connection, bufferedVolume, newNodeTable(root, options.Owner))
 	return s.start(ctx, newSnapshotHandler(probeHandler{f}))
 }
 
@@ -251,10 +255,10 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	commitErrors := make([]error, len(fileSystems))
 	var commits sync.WaitGroup
 	for index, f := range fileSystems {
-		commits.Go(func() { commitErrors[index] = errors.Join(f.cache.commitFinalStores(ctx), f.volume.Close(ctx)) })
+		commits.Go(func() { commitErrors[index] = f.cache.commitFinalStores(ctx) })
 	}
 	commits.Wait()
-	if commitErr := errors.Join(commitErrors...); commitErr != nil {
+	if commitErr := errors.Join(append(commitErrors, s.buffers.Close(ctx))...); commitErr != nil {
 		err = errors.Join(err, fmt.Errorf("commit the buffered writes to open files: %w", commitErr))
 	}
 	return err

@@ -18,7 +18,7 @@ import (
 // requests then have no effect (journal/split-writes.md). A request that is not known to be the first applies only its
 // own data. The data never decides which request it is, since it can repeat.
 
-// maxJoinedSize bounds the count of a traced write or of a joinedRead, and the memory of all calls of either kind.
+// maxJoinedSize bounds the atomic part of a traced write, the count of an append or of a joinedRead, and the memory of all calls of either kind.
 const maxJoinedSize = 256 << 20
 
 // callRemainder is the part of a call that the kernel has yet to send, at the kernel's offsets.
@@ -26,8 +26,9 @@ type callRemainder struct {
 	call        caller.DataCall
 	offset, end uint64
 	// limit is the offset, at most end, at which the mount ends the call.
-	limit       uint64
-	isCommitted bool
+	limit uint64
+	// committedEnd is the end of the bytes that the call's first request has applied.
+	committedEnd uint64
 }
 
 // splitWrites maps each thread that is between two requests of one call on a handle to its callRemainder.
@@ -133,13 +134,17 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 	if size < uint64(in.Size) {
 		c.recordPart(in, isAppend)
 	}
-	opened.splitWrites.recordRemainder(in.Pid, callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + joinedSize, uint64(len(data)) == joinedSize})
+	remainder := callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + size, in.Offset + uint64(len(data))}
+	if isAppend { // Another client's append could separate a further part from the first.
+		remainder.limit = in.Offset + joinedSize
+	}
+	opened.splitWrites.recordRemainder(in.Pid, remainder)
 	return nil
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
 func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply applyFunc) error {
-	if !remainder.isCommitted {
+	if in.Offset+uint64(len(data)) > remainder.committedEnd {
 		if err := apply(data, remainder.call.IsAppend, callPart{mayBeLater: true, mayContinue: in.Offset+uint64(len(data)) < remainder.limit}); err != nil {
 			return err
 		}

@@ -119,3 +119,18 @@ func TestOversizedWriteReturnsItsAtomicPrefix(t *testing.T) {
 		require.EqualValues(t, maxAtomicSize+len("next"), f.statPath(f.onB("file")).Size)
 	}
 }
+
+func TestOversizedOverwriteIsWhole(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	skipUnlessMountsMayTrace(t)
+	const maxAtomicSize, tailSize = 256 << 20, 5 << 20
+	f := newFixture(t)
+	data := make([]byte, 1+maxAtomicSize+tailSize/2)[1:] // The atomic part ends inside a request.
+	tail := data[len(data)-tailSize:]
+	copy(tail, newRandomBytes(tailSize))
+	f.requireWholeCall(unix.Pwrite, f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE), data, 0)
+	stored := make([]byte, tailSize)
+	f.requireWholeCall(unix.Pread, f.openFile(f.onB("file"), os.O_RDONLY), stored, int64(len(data)-tailSize))
+	require.True(t, bytes.Equal(tail, stored))
+}
