@@ -75,14 +75,19 @@ func TestCrashedTestLeavesNoMountStopped(t *testing.T) {
 		f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
 		m.findWatchdog(t)
 		f.runWhileStopped(m.command.Process.Pid, func() {
-			fmt.Print(m.path)
+			fmt.Println(m.command.Process.Pid, m.path)
 			os.Exit(3)
 		})
 	}
-	var mountpoint bytes.Buffer
+	var output bytes.Buffer
 	command := exec.Command("/proc/self/exe", "-test.run", "^"+t.Name()+"$", "-meta-count", "1")
 	command.Env = append(os.Environ(), crashVariable+"=1", "TMPDIR="+t.TempDir(), "BLINDFS_TEST_EXECUTABLE="+devclustertest.GetExecutable(t))
-	command.Stdout = &mountpoint
-	require.EqualError(t, command.Run(), "exit status 3", "%s", &mountpoint)
-	waitUntil(t, "the mount has ended", func() bool { return !(&mountProcess{path: mountpoint.String()}).isMounted(t) })
+	command.Stdout = &output
+	require.EqualError(t, command.Run(), "exit status 3", "%s", &output)
+	var processID uint32
+	var mountpoint string
+	_, err := fmt.Fscan(&output, &processID, &mountpoint)
+	require.NoError(t, err)
+	waitUntil(t, "the mount has exited", func() bool { return caller.HasExited(processID) || caller.IsExiting(processID) })
+	_ = detachMount(mountpoint) // A mount that gets a second SIGTERM exits without its unmount.
 }
