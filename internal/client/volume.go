@@ -48,6 +48,9 @@ func (c *Client) newVolume(opened *session.Volume) *Volume {
 // CheckWritable fails with PermissionDenied if v is a snapshot or the member is a reader.
 func (v *Volume) CheckWritable(ctx context.Context) error { return v.opened.CheckWritable(ctx) }
 
+// WaitForAborts is that of the volume's client.
+func (v *Volume) WaitForAborts(ctx context.Context) { v.client.WaitForAborts(ctx) }
+
 // EnsureSession opens a session for the client, unless it has one that was renewed lately.
 func (v *Volume) EnsureSession(ctx context.Context) error {
 	_, err := v.opened.Client.GetSessionID(ctx)

@@ -181,7 +181,7 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*Conflic
 		}
 		// An acquisition in shared mode can also downgrade some bytes.
 		if len(l.held) > 0 && slices.ContainsFunc(changes, func(change Lock) bool { return change.Mode != Exclusive }) {
-			client.WaitForAborts()
+			client.WaitForAborts(ctx)
 		}
 		reply, err := l.storeRecord(ctx, sessionID, next, kind)
 		if err != nil {

@@ -31,7 +31,7 @@ func (t *Tree) createContents(ctx context.Context, id format.FileID, data []byte
 // sessionID ends, which deletes them too.
 func (t *Tree) discardContents(id format.FileID, sessionID uint64) {
 	t.volume.Client.StartTask(func(ctx context.Context) {
-		t.volume.Client.WaitForAborts() // Then neither the commit nor the link can still apply, unless ctx has ended.
+		t.volume.Client.WaitForAborts(ctx) // Then neither the commit nor the link can still apply, unless ctx has ended.
 		backoff := retry.Backoff{Initial: time.Second, Max: time.Minute}
 		for ctx.Err() == nil {
 			err := t.sendDiscard(ctx, id, sessionID)

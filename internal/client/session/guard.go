@@ -43,13 +43,16 @@ func (s *abortSet) add() (finish func()) {
 	}
 }
 
-// WaitForAborts returns when no operation that was abandoned before the call can apply any more. It precedes
+// WaitForAborts returns when no operation that was abandoned before the call can apply any more, or ctx has ended. It precedes
 // the release of a lock: the last write of a killed process must not apply after its lock has passed to another.
-func (c *Client) WaitForAborts() {
+func (c *Client) WaitForAborts(ctx context.Context) {
 	c.aborts.mutex.Lock()
 	pending := slices.Collect(maps.Keys(c.aborts.pending))
 	c.aborts.mutex.Unlock()
 	for _, done := range pending {
-		<-done
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	}
 }

@@ -88,4 +88,5 @@ type volumeOperations interface {
 	EnableSpareFiles()
 	GetMaxSpareFiles() uint64
 	TrimCaches()
+	WaitForAborts(ctx context.Context)
 }

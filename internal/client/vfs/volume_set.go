@@ -208,3 +208,6 @@ func getEntryName(volumeName string) string {
 	}
 	return volumeName
 }
+
+// WaitForAborts returns when no change that was abandoned before the call can apply any more, or ctx has ended.
+func (s *VolumeSet) WaitForAborts(ctx context.Context) { s.session.WaitForAborts(ctx) }

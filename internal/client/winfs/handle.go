@@ -170,12 +170,13 @@ func (h *Handle) ReadAt(ctx context.Context, buffer []byte, offset uint64) (byte
 	return byteCount, err
 }
 
-// WriteAt is one atomic and durable mutation. It appends if offset is AppendOffset, or the handle lacks WriteData.
+// WriteAt is one atomic and durable mutation. It appends if offset is AppendOffset. Any other offset holds even for a
+// handle without WriteData, because a client sends the parts of one append concurrently, and again after a reconnection.
 func (h *Handle) WriteAt(ctx context.Context, data []byte, offset uint64) error {
 	return h.changeContents(ctx, writeAccess, func(n *node) error {
 		guard := writeGuard{h, n.inodes.NewWriteGuard(n.rangeTable)}
 		defer func() { _ = guard.cluster.Release(ctx) }() // The client completes a release that has timed out.
-		if offset == AppendOffset || h.access&WriteData == 0 {
+		if offset == AppendOffset {
 			return h.contents.append(ctx, data, guard)
 		}
 		if err := validateExtent(offset, len(data)); err != nil || len(data) == 0 {
@@ -233,7 +234,7 @@ func (h *Handle) Close(ctx context.Context) error {
 		return ntstatus.FileClosed
 	}
 	n := h.node
-	err := n.passGate(ctx, exclusiveGate, func() error {
+	err := n.passGate(context.WithoutCancel(ctx), exclusiveGate, func() error {
 		h.stopWatch()
 		if h.endReason != 0 {
 			return h.endReason

@@ -38,6 +38,15 @@ func (s *Share) Close() {
 	s.pruneMembers(0)
 }
 
+// WaitForAborts returns when no call that has failed so far can still take effect, or ctx has ended.
+func (s *Share) WaitForAborts(ctx context.Context) {
+	if s.hasVolumeList() {
+		s.set.WaitForAborts(ctx)
+	} else {
+		s.root.inodes.WaitForAborts(ctx)
+	}
+}
+
 // Open opens or creates a file, a directory or a named stream.
 func (s *Share) Open(ctx context.Context, request OpenRequest) (OpenResult, error) {
 	path, err := parsePath(request.Path)

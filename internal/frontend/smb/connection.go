@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +24,10 @@ const (
 	maxAnonymousFrameSize = 2 * creditSize
 	logonTimeout          = time.Minute
 	maxCompoundLength     = 32
-	// maxRunningCredits limits the requests in progress, since an interim response returns their credits.
+	// maxRunningCredits limits the requests in progress: beyond it, a client is left only one credit. Requests that it adds
+	// with that one are refused from refusedCredits on, and a client that goes on to 3 * maxRunningCredits does not read that.
 	maxRunningCredits = 4096
+	refusedCredits    = 2 * maxRunningCredits
 )
 
 // errProtocolViolation ends a connection.
@@ -61,16 +65,23 @@ func newConnection(s *server, socket net.Conn) *connection {
 func (c *connection) serve(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
 	_ = c.socket.SetDeadline(time.Now().Add(logonTimeout)) // A failure shows in the first read.
-	waitContext, cancelWaits := context.WithCancel(c.ctx)
+	c.anonymous.Add(c, struct{}{})
+	defer c.anonymous.Remove(c)
+	waitContext, cancelWaits := context.WithCancel(c.lifetime)
 	if err := c.readFrames(waitContext); errors.Is(err, errProtocolViolation) || errors.Is(err, ntstatus.InvalidParameter) {
 		c.Logger.Warn("closing a connection that does not speak SMB 3.1.1", "address", c.socket.RemoteAddr())
 	}
 	c.socket.Close()
 	cancelWaits()
-	c.exchanges.Wait()
-	for _, s := range c.sessions {
-		c.endSession(s)
+	c.mutex.Lock()
+	ids := slices.Collect(maps.Keys(c.sessions))
+	c.mutex.Unlock()
+	var trees []*tree
+	for _, id := range ids {
+		trees = append(trees, c.endSession(id)...)
 	}
+	c.exchanges.Wait()
+	waitForTrees(trees...)
 }
 
 func (c *connection) readFrames(waitContext context.Context) error {
@@ -107,7 +118,7 @@ func (c *connection) startExchange(waitContext context.Context, frame []byte) er
 			return errProtocolViolation
 		}
 		if m.Command == message.Cancel {
-			c.cancelRequest(m.Header)
+			c.cancelRequest(m)
 			continue
 		}
 		r := &request{Message: m, exchange: e}
@@ -130,9 +141,8 @@ func (c *connection) addRequest(r *request) bool {
 	defer c.mutex.Unlock()
 	c.running[r.MessageID] = r
 	c.runningCredits += r.getCharge()
-	r.isOverLimit = c.runningCredits > maxRunningCredits
-	// A client that goes on after its refusals does not read them.
-	return c.credits.consume(r.MessageID, r.CreditCharge) && c.runningCredits <= 2*maxRunningCredits
+	r.isOverLimit = c.runningCredits > refusedCredits
+	return c.credits.consume(r.MessageID, r.CreditCharge) && c.runningCredits <= 3*maxRunningCredits
 }
 
 func (c *connection) removeRequest(r *request) {
@@ -140,26 +150,30 @@ func (c *connection) removeRequest(r *request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.running, r.MessageID)
-	c.runningCredits -= r.getCharge()
 }
 
-// cancelRequest relies on the async ID of a request being its message ID.
-func (c *connection) cancelRequest(header message.Header) {
-	id := header.MessageID
-	if header.Flags&message.FlagAsync != 0 {
-		id = header.GetAsyncID()
+// cancelRequest relies on the async ID of a request being its message ID. Samba's client does not sign a CANCEL.
+func (c *connection) cancelRequest(cancel message.Message) {
+	id := cancel.MessageID
+	if cancel.Flags&message.FlagAsync != 0 {
+		id = cancel.GetAsyncID()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if s := c.sessions[cancel.SessionID]; cancel.Flags&message.FlagSigned != 0 && (s == nil || s.signer == nil || !s.signer.Verify(cancel)) {
+		return
+	}
 	if r := c.running[id]; r != nil {
 		r.cancelWait()
 	}
 }
 
-func (c *connection) grantCredits(requested uint16) uint16 {
+// grantCredits returns the credits for a response, which ends the running requests' claim to finishedCredits.
+func (c *connection) grantCredits(requested uint16, finishedCredits int) uint16 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.credits.grant(requested)
+	c.runningCredits -= finishedCredits
+	return c.credits.grant(requested, min(maxCredits, maxRunningCredits-c.runningCredits))
 }
 
 func (c *connection) writeFrame(messages ...[]byte) {

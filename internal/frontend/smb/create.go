@@ -18,13 +18,16 @@ func (r *request) handleCreate(body message.CreateRequest) (response []byte, err
 	if err := cmp.Or(err, r.checkOpenCount()); err != nil {
 		return nil, err
 	}
+	if err := r.waitForEndingTrees(); err != nil {
+		return nil, err
+	}
 	result, err := r.Share.Open(r.ctx, opening)
 	if err != nil {
 		return nil, err
 	}
 	o := &open{Handle: result.Handle}
 	if o.mode.Store(body.CreateOptions & modeOptions); !r.addOpen(o) {
-		return nil, cmp.Or(o.Close(r.ctx), error(ntstatus.NetworkNameDeleted))
+		return nil, cmp.Or(o.Close(r.lifetime), error(ntstatus.NetworkNameDeleted))
 	}
 	answers := message.List{Alignment: 8, MaxSize: math.MaxInt}
 	if _, isRequested := contexts[message.ContextMaximalAccess]; isRequested {
@@ -78,7 +81,7 @@ func (r *request) handleClose(body message.HandleRequest) ([]byte, error) {
 			response.Flags, response.FileSummary = message.CloseFlagQueryAttributes, summarizeInfo(info)
 		}
 	}
-	if err := o.Close(r.ctx); err != nil {
+	if err := o.Close(r.lifetime); err != nil {
 		return nil, err
 	}
 	return message.Encode(response), nil

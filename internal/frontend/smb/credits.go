@@ -25,9 +25,9 @@ func (w *creditWindow) consume(firstID uint64, count uint16) bool {
 	return true
 }
 
-// grant returns how many IDs it has added. The client has at least one afterwards.
-func (w *creditWindow) grant(requested uint16) uint16 {
-	count := min(max(int(requested), 1), maxCredits-len(w.available))
+// grant returns how many IDs it has added. The client has at least one afterwards, and gets none beyond limit otherwise.
+func (w *creditWindow) grant(requested uint16, limit int) uint16 {
+	count := max(min(int(requested), limit-len(w.available)), 1-len(w.available), 0)
 	for range count {
 		w.available[w.nextID] = true
 		w.nextID++

@@ -96,6 +96,12 @@ func (r *request) dispatch(previous *request) ([]byte, error) {
 		return nil, ntstatus.InsufficientResources
 	}
 	if command.scope == treeScope {
+		if r.Command != message.TreeDisconnect {
+			if !r.enterTree() {
+				return nil, ntstatus.NetworkNameDeleted
+			}
+			defer r.tree.requests.Done()
+		}
 		defer time.AfterFunc(interimDelay, r.sendInterim).Stop()
 	}
 	return command.handle(r)

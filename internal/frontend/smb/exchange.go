@@ -18,7 +18,7 @@ type exchange struct {
 	*connection
 	requests []*request
 
-	// responseMutex guards responses, and isPending and isAnswered of each request.
+	// responseMutex guards responses, and isPending, isAnswered and grantedCredits of each request.
 	responseMutex sync.Mutex
 	// responses are those that are not sent yet.
 	responses []response
@@ -35,6 +35,8 @@ type response struct {
 type request struct {
 	message.Message
 	*exchange
+	// ctx ends with the tree. It is set for a command of treeScope.
+	ctx context.Context
 	// waitContext ends when the request is cancelled, or the connection ends.
 	waitContext context.Context
 	cancelWait  context.CancelFunc
@@ -50,6 +52,7 @@ type request struct {
 	createErr error
 
 	isPending, isAnswered bool
+	grantedCredits        uint16
 }
 
 func (r *request) getCharge() int { return int(max(r.CreditCharge, 1)) }
@@ -59,7 +62,7 @@ func (e *exchange) run() {
 	for _, r := range e.requests {
 		body, err := r.dispatch(previous)
 		status := ntstatus.FromError(err)
-		if status == ntstatus.UnexpectedIOError || status == ntstatus.DataError || status == ntstatus.FileInvalid {
+		if (status == ntstatus.UnexpectedIOError || status == ntstatus.DataError || status == ntstatus.FileInvalid) && (r.ctx == nil || r.ctx.Err() == nil) {
 			e.Logger.Error("request failed", "command", r.Command, "error", err)
 		}
 		r.addResponse(status, body)
@@ -81,9 +84,13 @@ func (r *request) encodeResponse(status ntstatus.Status, body []byte) []byte {
 	if r.isPending {
 		header.SetAsyncID(r.MessageID)
 	}
-	if !r.isPending || status == ntstatus.Pending {
-		header.Credits = r.grantCredits(r.Credits)
+	finishedCredits := r.getCharge()
+	if status == ntstatus.Pending {
+		finishedCredits = 0
 	}
+	// The final response has the credits that an interim one has withheld.
+	header.Credits = r.grantCredits(max(r.Credits, 1)-r.grantedCredits, finishedCredits)
+	r.grantedCredits = header.Credits
 	if body == nil {
 		body = message.Encode(message.ErrorResponse{StructureSize: 9}, uint8(0))
 	}

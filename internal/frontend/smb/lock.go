@@ -29,7 +29,7 @@ func (r *request) handleLock(body message.LockRequest) ([]byte, error) {
 			beginWait = nil
 		}
 	}
-	return selectBody(emptyBody, o.Lock(r.ctx, ranges, beginWait))
+	return selectBody(emptyBody, o.Lock(r.lifetime, ranges, beginWait))
 }
 
 // unlockRanges stops at the first failure, and does not undo the releases before it.
@@ -38,7 +38,7 @@ func (r *request) unlockRanges(o *open, elements []message.LockElement) error {
 		if element.Flags != message.LockUnlock {
 			return ntstatus.InvalidParameter
 		}
-		if err := o.Unlock(r.ctx, element.Offset, element.Length); err != nil {
+		if err := o.Unlock(r.lifetime, element.Offset, element.Length); err != nil {
 			return err
 		}
 	}

@@ -2,9 +2,11 @@ package smb_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -55,7 +57,38 @@ func (l *pipeListener) Addr() net.Addr { return nil }
 func (l *pipeListener) dial() net.Conn {
 	local, remote := net.Pipe()
 	l.sockets <- remote
-	return local
+	socket := &bufferedConn{Conn: local, chunks: make(chan []byte, 4096)}
+	go socket.receive()
+	return socket
+}
+
+// bufferedConn has a receive buffer, so that the server does not wait for a client that has several requests in flight.
+type bufferedConn struct {
+	net.Conn
+	chunks chan []byte
+	unread []byte
+}
+
+func (c *bufferedConn) receive() {
+	defer close(c.chunks)
+	for buffer := make([]byte, 16<<10); ; {
+		byteCount, err := c.Conn.Read(buffer)
+		if err != nil {
+			return
+		}
+		c.chunks <- slices.Clone(buffer[:byteCount])
+	}
+}
+
+func (c *bufferedConn) Read(buffer []byte) (int, error) {
+	for isOpen := true; len(c.unread) == 0; {
+		if c.unread, isOpen = <-c.chunks; !isOpen {
+			return 0, io.EOF
+		}
+	}
+	byteCount := copy(buffer, c.unread)
+	c.unread = c.unread[byteCount:]
+	return byteCount, nil
 }
 
 // laptop is a client of the cluster, its SMB server, and one connection to that.

@@ -7,8 +7,8 @@
 //
 //   - Every request of a session is signed, and uses its message IDs once (credits.go).
 //   - The server grants no oplock, lease or durable handle, so a client caches no data.
-//   - A request runs to its end even if it is cancelled or its connection ends, unless it waits for a lock or a change.
-//   - Each handle is closed with its tree, session or connection.
+//   - CANCEL ends only a wait for a lock or a change.
+//   - Each request and handle ends with its tree, session or connection, and before any later open (disconnect.go).
 package smb
 
 import (
@@ -16,9 +16,11 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/winfs"
@@ -26,7 +28,9 @@ import (
 
 const (
 	maxConnectionCount = 256
-	// shutdownTimeout is how long requests and closes may wait for the cluster once Serve's context has ended.
+	// maxAnonymousCount limits the connections that have not authenticated. A further one ends the oldest.
+	maxAnonymousCount = 64
+	// shutdownTimeout is how long closes may wait for the cluster once Serve's context has ended.
 	shutdownTimeout = 5 * time.Second
 )
 
@@ -49,10 +53,17 @@ type Options struct {
 type server struct {
 	Options
 	guid [16]byte
-	// ctx is that of every call of the share.
-	ctx context.Context
+	// lifetime is the context of the calls that release a handle's state, which outlast its tree.
+	lifetime context.Context
 	// lastID is that of the newest session or open.
 	lastID atomic.Uint64
+	// sessionOwners has the *connection of each session ID.
+	sessionOwners sync.Map
+	// anonymous has the connections that have not authenticated.
+	anonymous *lru.Cache[*connection, struct{}]
+	// endingTrees has each *tree that is disconnected and has not ended. endings waits for them.
+	endingTrees sync.Map
+	endings     sync.WaitGroup
 }
 
 // Serve serves until ctx ends, and then closes listener and every handle.
@@ -61,7 +72,12 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	connections.SetLimit(maxConnectionCount)
 	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelCalls()
-	s := &server{Options: options, ctx: callContext}
+	s := &server{Options: options, lifetime: callContext}
+	s.anonymous, _ = lru.NewWithEvict(maxAnonymousCount, func(c *connection, _ struct{}) { // It fails only for a size below 1.
+		if !c.hasAuthenticated.Load() {
+			c.socket.Close()
+		}
+	})
 	_, _ = rand.Read(s.guid[:]) // It never fails.
 	serveContext, stop := context.WithCancel(ctx)
 	context.AfterFunc(serveContext, func() { listener.Close() })
@@ -76,6 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		stop()
 		timer := time.AfterFunc(shutdownTimeout, cancelCalls)
 		_ = connections.Wait()
+		s.endings.Wait()
 		if timer.Stop(); ctx.Err() != nil {
 			return nil
 		}

@@ -1,8 +1,6 @@
 package smb
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
@@ -33,6 +31,7 @@ func (r *request) addSession() error {
 	}
 	r.session = &session{id: r.lastID.Add(1), preauthHash: r.preauthHash, trees: map[uint32]*tree{}}
 	r.SessionID, r.sessions[r.session.id] = r.session.id, r.session
+	r.sessionOwners.Store(r.SessionID, r.connection)
 	return nil
 }
 
@@ -61,7 +60,7 @@ func (r *request) handleSessionSetup(body message.SessionSetupRequest) ([]byte, 
 		r.signer, err = message.NewSigner(r.signingAlgorithm, sessionKey, s.preauthHash)
 	}
 	if err != nil {
-		r.endSession(s)
+		r.endSession(s.id)
 		return nil, err
 	}
 	fixed := message.SessionSetupResponse{StructureSize: 9, SecurityBufferOffset: message.EndOf[message.SessionSetupResponse](), SecurityBufferLength: uint16(len(token))}
@@ -70,6 +69,11 @@ func (r *request) handleSessionSetup(body message.SessionSetupRequest) ([]byte, 
 		return message.Encode(fixed, token), ntstatus.MoreProcessingRequired
 	}
 	r.hasAuthenticated.Store(true)
+	r.anonymous.Remove(r.connection)
+	// Every session is of the same user ([MS-SMB2] 3.3.5.5.3).
+	if owner, ok := r.sessionOwners.Load(body.PreviousSessionID); ok && body.PreviousSessionID != s.id {
+		owner.(*connection).endSession(body.PreviousSessionID)
+	}
 	_ = r.socket.SetDeadline(time.Time{}) // A failure shows in the next read.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -89,17 +93,6 @@ func (r *request) handleLogoff(message.EmptyBody) ([]byte, error) {
 	r.mutex.Lock()
 	r.loggedOff = r.session
 	r.mutex.Unlock()
-	r.endSession(r.session)
+	waitForTrees(r.endSession(r.session.id)...)
 	return emptyBody, nil
-}
-
-func (c *connection) endSession(s *session) {
-	c.mutex.Lock()
-	trees := slices.Collect(maps.Values(s.trees))
-	s.trees = nil
-	delete(c.sessions, s.id)
-	c.mutex.Unlock()
-	for _, t := range trees {
-		c.closeOpens(t)
-	}
 }

@@ -1,10 +1,10 @@
 package smb
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
@@ -13,9 +13,8 @@ import (
 
 const (
 	// maxTreeCount is per session, and maxOpenCount per connection.
-	maxTreeCount     = 256
-	maxOpenCount     = 16384
-	closeConcurrency = 64
+	maxTreeCount = 256
+	maxOpenCount = 16384
 	// pipeShareName is the share that clients connect to by themselves. It has no pipe.
 	pipeShareName = "IPC$"
 )
@@ -25,6 +24,13 @@ type tree struct {
 	isPipeShare bool
 	// opens is guarded by the connection's mutex, and nil once the tree is disconnected.
 	opens map[message.FileID]*open
+	// ctx ends when the tree is disconnected, and ended is closed once none of its requests and handles has any further effect.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	ended    chan struct{}
+	requests sync.WaitGroup
+	// isUsed is set by the first of requests, under the connection's mutex.
+	isUsed bool
 }
 
 // open is a handle, and the state that only its client interprets.
@@ -40,7 +46,7 @@ func (r *request) handleTreeConnect(body message.TreeConnectRequest) ([]byte, er
 		return nil, err
 	}
 	_, name, _ := strings.Cut(strings.TrimLeft(path, winfs.Separator), winfs.Separator)
-	t := &tree{isPipeShare: strings.EqualFold(name, pipeShareName), opens: map[message.FileID]*open{}}
+	t := &tree{isPipeShare: strings.EqualFold(name, pipeShareName), opens: map[message.FileID]*open{}, ended: make(chan struct{})}
 	response := message.TreeConnectResponse{StructureSize: 16, ShareType: message.ShareTypeDisk, ShareFlags: message.ShareFlagNoCaching, MaximalAccess: uint32(winfs.AllAccess)}
 	if t.isPipeShare {
 		response.ShareType = message.ShareTypePipe
@@ -55,6 +61,7 @@ func (r *request) handleTreeConnect(body message.TreeConnectRequest) ([]byte, er
 	case len(s.trees) == maxTreeCount:
 		return nil, ntstatus.InsufficientResources
 	default:
+		t.ctx, t.cancel = context.WithCancel(r.lifetime)
 		s.lastTreeID++
 		r.TreeID, s.trees[s.lastTreeID] = s.lastTreeID, t
 	}
@@ -64,24 +71,10 @@ func (r *request) handleTreeConnect(body message.TreeConnectRequest) ([]byte, er
 func (r *request) handleTreeDisconnect(message.EmptyBody) ([]byte, error) {
 	r.mutex.Lock()
 	delete(r.session.trees, r.TreeID)
+	r.endTree(r.tree)
 	r.mutex.Unlock()
-	r.closeOpens(r.tree)
+	waitForTrees(r.tree)
 	return emptyBody, nil
-}
-
-func (c *connection) closeOpens(t *tree) {
-	c.mutex.Lock()
-	opens := t.opens
-	t.opens, c.openCount = nil, c.openCount-len(opens)
-	c.mutex.Unlock()
-	var closes errgroup.Group
-	closes.SetLimit(closeConcurrency)
-	for _, o := range opens {
-		closes.Go(func() error { return o.Close(c.ctx) })
-	}
-	if err := closes.Wait(); err != nil {
-		c.Logger.Warn("close of a disconnected client's file failed", "error", err)
-	}
 }
 
 // findOpen returns the open that a request names.

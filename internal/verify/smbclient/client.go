@@ -1,5 +1,5 @@
-// Package smbclient is an SMB 3.1.1 client for checks that need share modes, locks or compounds. It makes one call at a
-// time, and verifies the signature of each response.
+// Package smbclient is an SMB 3.1.1 client for checks that need share modes, locks or compounds. It is not safe for concurrent
+// use, and verifies the signature of each response.
 package smbclient
 
 import (
@@ -26,10 +26,11 @@ type Client struct {
 	// Signer is nil until the logon.
 	Signer *message.Signer
 
-	socket      net.Conn
-	reader      *bufio.Reader
-	header      message.Header
-	preauthHash message.PreauthHash
+	socket         net.Conn
+	reader         *bufio.Reader
+	header         message.Header
+	preauthHash    message.PreauthHash
+	grantedCredits uint64
 }
 
 // Request is a command and its encoded body.
@@ -40,9 +41,15 @@ type Request struct {
 
 // Connect logs on over socket, and connects to a share. It closes socket if it fails.
 func Connect(socket net.Conn, credential ntlm.Credential, shareName string) (*Client, error) {
-	c := &Client{socket: socket, reader: bufio.NewReader(socket)}
+	return new(Client).Reconnect(socket, credential, shareName)
+}
+
+// Reconnect is Connect for a session that replaces that of c.
+func (c *Client) Reconnect(socket net.Conn, credential ntlm.Credential, shareName string) (*Client, error) {
+	previousSessionID := c.header.SessionID
+	c = &Client{socket: socket, reader: bufio.NewReader(socket)}
 	c.header = message.Header{ProtocolID: message.ProtocolID, StructureSize: message.HeaderSize, CreditCharge: 1, Credits: 8 * creditCharge}
-	err := c.logOn(credential)
+	err := c.logOn(credential, previousSessionID)
 	if err == nil {
 		var response message.Message
 		path := message.EncodeText(`\\localhost\` + shareName)
@@ -56,7 +63,7 @@ func Connect(socket net.Conn, credential ntlm.Credential, shareName string) (*Cl
 	return c, nil
 }
 
-func (c *Client) logOn(credential ntlm.Credential) error {
+func (c *Client) logOn(credential ntlm.Credential, previousSessionID uint64) error {
 	negotiate := message.Encode(message.NegotiateRequest{StructureSize: 36, DialectCount: 1, NegotiateContextOffset: 104, NegotiateContextCount: 2}, message.Dialect311)
 	negotiate = message.AppendNegotiateContext(negotiate, message.ContextPreauthIntegrity, []uint16{1, 0, message.HashSHA512})
 	if _, err := c.Call(message.Negotiate, message.AppendNegotiateContext(negotiate, message.ContextSigning, uint16(1), message.AESGMAC)); err != nil {
@@ -64,6 +71,7 @@ func (c *Client) logOn(credential ntlm.Credential) error {
 	}
 	sendToken := func(token []byte) (message.Message, error) {
 		fixed := message.SessionSetupRequest{StructureSize: 25, SecurityBufferOffset: message.EndOf[message.SessionSetupRequest](), SecurityBufferLength: uint16(len(token))}
+		fixed.PreviousSessionID = previousSessionID
 		return c.Call(message.SessionSetup, fixed, token)
 	}
 	response, err := sendToken(ntlm.NewNegotiateToken())
@@ -97,6 +105,14 @@ func (c *Client) Call(command message.Command, parts ...any) (message.Message, e
 
 // CallRelated sends a compound of related requests, and returns the final response of each.
 func (c *Client) CallRelated(requests ...Request) (responses []message.Message, err error) {
+	for err = c.Send(requests...); err == nil && len(responses) < len(requests); {
+		responses, err = c.ReadResponses(responses)
+	}
+	return responses, err
+}
+
+// Send sends a compound of related requests.
+func (c *Client) Send(requests ...Request) error {
 	var messages [][]byte
 	for index, request := range requests {
 		header := c.header
@@ -115,21 +131,24 @@ func (c *Client) CallRelated(requests ...Request) (responses []message.Message, 
 		messages = append(messages, encoded)
 	}
 	buffers := net.Buffers(message.BuildFrame(messages...))
-	for _, err = buffers.WriteTo(c.socket); err == nil && len(responses) < len(requests); {
-		responses, err = c.readResponses(responses)
-	}
-	return responses, err
+	_, err := buffers.WriteTo(c.socket)
+	return err
 }
 
-// readResponses appends the final responses of one frame.
-func (c *Client) readResponses(responses []message.Message) ([]message.Message, error) {
+// HasCredits reports whether the server's grants so far allow another request.
+func (c *Client) HasCredits() bool {
+	return c.header.MessageID+uint64(c.header.CreditCharge) <= 1+c.grantedCredits
+}
+
+// ReadResponses appends the final responses of one frame.
+func (c *Client) ReadResponses(responses []message.Message) ([]message.Message, error) {
 	frame, err := message.ReadFrame(c.reader, maxFrameSize)
 	received, splitErr := message.Split(frame, len(frame))
 	if err != nil || splitErr != nil {
 		return nil, fmt.Errorf("read response: %v", cmp.Or(err, splitErr)) //nolint:errorlint // It is not the server's status.
 	}
 	for _, response := range received {
-		switch {
+		switch c.grantedCredits += uint64(response.Credits); {
 		case response.Status == ntstatus.Pending:
 			c.InterimCount++
 			continue

@@ -60,10 +60,15 @@ func (f *File) Read(offset uint64, length uint32) ([]byte, error) {
 	return data, cmp.Or(err, dataErr)
 }
 
+// NewWriteRequest encodes a write.
+func (f *File) NewWriteRequest(offset uint64, data []byte) Request {
+	fixed := message.WriteRequest{StructureSize: 49, DataOffset: message.EndOf[message.WriteRequest](), Length: uint32(len(data)), Offset: offset, FileID: f.ID}
+	return Request{message.Write, message.Encode(fixed, data)}
+}
+
 // Write appends if offset is winfs.AppendOffset.
 func (f *File) Write(offset uint64, data []byte) error {
-	fixed := message.WriteRequest{StructureSize: 49, DataOffset: message.EndOf[message.WriteRequest](), Length: uint32(len(data)), Offset: offset, FileID: f.ID}
-	_, err := f.Call(message.Write, fixed, data)
+	_, err := f.Call(message.Write, f.NewWriteRequest(offset, data).Body)
 	return err
 }
 

@@ -40,9 +40,10 @@ const (
 	flagVersion          = 0x02000000
 	flag128              = 0x20000000
 	flagKeyExchange      = 0x40000000
+	flag56               = 0x80000000
 
 	requiredFlags = flagUnicode | flagExtendedSecurity | flag128
-	optionalFlags = flagSign | flagSeal | flagAlwaysSign | flagVersion | flagKeyExchange
+	optionalFlags = flagSign | flagSeal | flagAlwaysSign | flagVersion | flagKeyExchange | flag56
 	serverFlags   = requiredFlags | flagRequestTarget | flagNTLM | flagTargetIsServer | flagTargetInfo
 )
 
@@ -183,7 +184,7 @@ func (h *handshake) acceptAuthenticate(token []byte) error {
 	if !hmac.Equal(proof, response[:proofSize]) {
 		return ntstatus.LogonFailure
 	}
-	if h.flags &= request.Flags; h.flags&flagKeyExchange != 0 {
+	if h.flags &= request.Flags; h.flags&flagKeyExchange != 0 && h.flags&(flagSign|flagSeal) != 0 {
 		if len(encryptedKey) != md5.Size {
 			return ntstatus.LogonFailure
 		}
