@@ -51,6 +51,12 @@ func (t Trust) loadBinding(name string) (stored binding, err error) {
 	return stored, nil
 }
 
+// HasBinding reports whether this client may have seen a volume called name.
+func (t Trust) HasBinding(name string) bool {
+	stored, err := t.loadBinding(name)
+	return stored.volume != 0 || err != nil
+}
+
 // bindName stores an authenticated binding. It fails if name is bound to another volume that is not earlier.
 func (t Trust) bindName(name string, next binding) error {
 	if t.HeadDirectory == "" {

@@ -9,7 +9,7 @@ import (
 )
 
 // maxOptimisticChecks is the number of conflicts after which a write locks its bytes. Others' acquisitions of unrelated
-// bytes could otherwise starve it.
+// bytes could otherwise starve it. That acquisition also ends the claim of a suspended client to its locks.
 const maxOptimisticChecks = 2
 
 // WriteGuard keeps one write out of other clients' locks, up to the instant of its commit. It ignores the locks of its
@@ -35,11 +35,11 @@ func (g *WriteGuard) newLock(first, last int64) Lock {
 // CheckRange returns a lock that forbids a write of the bytes first to last of the file id, or else the condition of
 // its commit, which may be nil. conflictCount is the number of such conditions that have failed.
 func (g *WriteGuard) CheckRange(ctx context.Context, first, last int64, conflictCount int) (*wire.LockCheck, *Conflict, error) {
-	if conflictCount >= maxOptimisticChecks || !g.manager.volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
+	if conflictCount >= maxOptimisticChecks || !g.manager.volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel4) {
 		conflict, err := g.LockRange(ctx, first, last)
 		return nil, conflict, err
 	}
-	check := &wire.LockCheck{}
+	check := &wire.LockCheck{IncludesTombstones: true}
 	conflict, err := g.manager.testLock(ctx, g.id, g.newLock(first, last), &check.ObservedVersion)
 	return check, conflict, err
 }

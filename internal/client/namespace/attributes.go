@@ -46,6 +46,8 @@ type Info struct {
 	AccessTime time.Time
 	ModifyTime time.Time
 	ChangeTime time.Time
+	// ExplicitModifyTime is the last ModifyTime that was set, even if the contents have changed since. It can be zero.
+	ExplicitModifyTime time.Time
 	// BirthTime is the creation time unless it was set.
 	BirthTime time.Time
 	// These are for package winfs. DOSChangeTime is zero unless it was set since the last change of contents or attributes.
@@ -234,8 +236,11 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 	if attributes.AccessTime != nil {
 		info.AccessTime = decodeTime(attributes.AccessTime)
 	}
-	if attributes.ModifyTime != nil && contents.Generation-attributes.ModifyGeneration <= contents.ResealCount {
-		info.ModifyTime = decodeTime(attributes.ModifyTime)
+	if attributes.ModifyTime != nil {
+		info.ExplicitModifyTime = decodeTime(attributes.ModifyTime)
+		if contents.Generation-attributes.ModifyGeneration <= contents.ResealCount {
+			info.ModifyTime = info.ExplicitModifyTime
+		}
 	}
 	return info
 }

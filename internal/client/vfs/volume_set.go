@@ -211,3 +211,8 @@ func getEntryName(volumeName string) string {
 
 // WaitForAborts returns when no change that was abandoned before the call can apply any more, or ctx has ended.
 func (s *VolumeSet) WaitForAborts(ctx context.Context) { s.session.WaitForAborts(ctx) }
+
+// WasOpened reports whether the device has ever opened a volume that had the directory entryName.
+func (s *VolumeSet) WasOpened(entryName string) bool {
+	return s.session.Config().Trust.HasBinding(strings.TrimSuffix(entryName, ":"))
+}

@@ -84,7 +84,7 @@ func (h *Handle) removeName(ctx context.Context, n *node) error {
 		defer h.reportModification(ChangeStreamName)
 		return n.inodes.RemoveExtendedAttribute(ctx, n.id, streamPrefix+h.streamName)
 	}
-	err := n.volume.removeEntry(ctx, entry.getParent(), entry.getName(), func() error {
+	err := n.volume.changeEntries(ctx, entry, location{}, func() error {
 		return n.inodes.ChangeWithin(ctx, namespace.Ancestry{entry.newCondition(n.id)}, func(conditional *vfs.Inodes) error {
 			if h.isDirectory {
 				return conditional.RemoveDirectory(ctx, entry.getParent(), entry.getName())

@@ -29,6 +29,8 @@ type listing struct {
 	pending   []Entry
 	cursor    []byte
 	isAtEnd   bool
+	// isLookup is set if the pattern is a name, and pending has only its entry.
+	isLookup bool
 }
 
 func newListing() *listing { return &listing{turn: semaphore.NewWeighted(1), pattern: "*"} }
@@ -63,7 +65,7 @@ func (h *Handle) List(ctx context.Context, pattern string, isRestart bool, accep
 				}
 				continue
 			}
-			if entry := l.pending[0]; matchPattern(foldedPattern, foldText(entry.Name)) {
+			if entry := l.pending[0]; l.isLookup || matchPattern(foldedPattern, foldText(entry.Name)) {
 				if emptyStatus = nil; !accept(entry) {
 					break
 				}
@@ -79,29 +81,34 @@ func (h *Handle) startListing(ctx context.Context, l *listing, pattern string) (
 		return ntstatus.ObjectNameInvalid
 	}
 	var entries []Entry
-	isComplete := true
+	isComplete, isLookup := true, false
 	switch {
 	case h.isVolumeList():
 		entries, err = h.share.listVolumeEntries(ctx)
 	case !strings.ContainsAny(pattern, wildcards) && pattern != "." && pattern != "..":
+		isLookup = true
 		entries, err = h.node.findEntry(ctx, pattern)
 	default:
 		isComplete = false
 		entries, err = h.node.listDotEntries(ctx)
 	}
 	if err == nil {
-		l.pattern, l.isStarted, l.pending, l.cursor, l.isAtEnd = pattern, true, entries, nil, isComplete
+		l.pattern, l.isStarted, l.pending, l.cursor, l.isAtEnd, l.isLookup = pattern, true, entries, nil, isComplete, isLookup
 	}
 	return err
 }
 
 // findEntry returns the one entry that an open of name finds, if any.
 func (n *node) findEntry(ctx context.Context, name string) ([]Entry, error) {
+	if name = unescapeName(name); isReservedName(name) {
+		return nil, nil
+	}
 	target, err := n.volume.resolveFrom(ctx, n.id, []string{name})
 	if !target.exists {
 		return nil, err
 	}
-	return []Entry{{escapeName(target.getName()), n.volume.newInfo(target.info)}}, nil
+	name, err = n.volume.getListedName(ctx, n.id, target.getName())
+	return []Entry{{name, n.volume.newInfo(target.info)}}, err
 }
 
 func (n *node) listDotEntries(ctx context.Context) ([]Entry, error) {
@@ -118,9 +125,14 @@ func (l *listing) fetchPage(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		l.pending = append(l.pending, Entry{escapeName(entry.Name), n.volume.newInfo(entry.Info)})
+	page := make([]Entry, len(entries))
+	for index, entry := range entries {
+		name, err := n.volume.getListedName(ctx, n.id, entry.Name)
+		if err != nil {
+			return err
+		}
+		page[index] = Entry{name, n.volume.newInfo(entry.Info)}
 	}
-	l.cursor, l.isAtEnd = next, next == nil
+	l.pending, l.cursor, l.isAtEnd = page, next, next == nil
 	return nil
 }

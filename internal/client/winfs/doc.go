@@ -1,7 +1,8 @@
 // Package winfs gives volumes the file semantics of Windows ([MS-FSA]), on top of package vfs. Its errors are
 // ntstatus.Status values, or have an errcode.Code.
 //
-//   - Names: share.go selects the volume or snapshot, path.go resolves a path, and fold.go ignores case.
+//   - Names: share.go selects the volume or snapshot, path.go resolves a path, escape.go maps the characters that
+//     Windows lacks, and fold.go ignores case.
 //   - open.go creates a Handle. The handles of one stream of one file share a node (node.go), which has their share
 //     modes (claims.go), byte-range locks (range_lock.go, range_access.go) and pending deletion (delete.go).
 //   - A Handle reads and writes (handle.go, stream.go), has attributes (info.go), is renamed (rename.go,

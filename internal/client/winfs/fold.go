@@ -5,6 +5,7 @@ package winfs
 // A volume that ignores case needs it only for names with escaped characters.
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -17,26 +18,8 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/naming"
-	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
-
-// reservedCharacters are the printable characters that a Windows name cannot have.
-const reservedCharacters = `"*:<>?\|`
-
-// escapeName returns a stored name as Windows can show it. It maps reserved characters to the private-use code points
-// that macOS and Linux clients map back.
-func escapeName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if character < ' ' {
-			return 0xF000 + character
-		}
-		if index := strings.IndexRune(reservedCharacters, character); index >= 0 {
-			return 0xF020 + rune(index)
-		}
-		return character
-	}, name)
-}
 
 // foldText removes the differences of case and Unicode normalization. The result is composed, so that a wildcard for one
 // character matches an accented letter.
@@ -61,17 +44,11 @@ type nameIndex struct {
 
 // needsNameIndex reports whether a lookup of name can miss a stored name that folds like it.
 func (v *volume) needsNameIndex(name string) bool {
-	return v.inodes.GetNameFolding() == naming.Exact ||
-		strings.ContainsFunc(escapeName(name), func(character rune) bool {
-			return character >= 0xF000 && character < 0xF020+rune(len(reservedCharacters))
-		})
+	return v.inodes.GetNameFolding() == naming.Exact || strings.ContainsFunc(escapeName(name), isEscape)
 }
 
-// useNameIndex calls use with exclusive access to the index of directory, or with an empty one if name needs none.
-func (v *volume) useNameIndex(ctx context.Context, directory format.FileID, name string, use func(*nameIndex) error) error {
-	if !v.needsNameIndex(name) {
-		return use(&nameIndex{names: map[string][]string{}})
-	}
+// useNameIndex calls use with exclusive access to the index of directory.
+func (v *volume) useNameIndex(ctx context.Context, directory format.FileID, use func(*nameIndex) error) error {
 	index, ok := v.nameIndexes.Get(directory)
 	if !ok {
 		index = &nameIndex{turn: semaphore.NewWeighted(1), names: map[string][]string{}}
@@ -91,7 +68,7 @@ func (v *volume) findStoredName(ctx context.Context, directory format.FileID, na
 	if !v.needsNameIndex(name) {
 		return "", nil
 	}
-	err = v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
+	err = v.useNameIndex(ctx, directory, func(index *nameIndex) error {
 		info, err := v.inodes.Stat(ctx, directory)
 		if err != nil {
 			return err
@@ -128,46 +105,50 @@ func (index *nameIndex) addName(name string) {
 	index.names[folded] = append(index.names[folded], name)
 }
 
-// addEntry calls change, which adds name to directory, unless this client has added another spelling since findStoredName.
-func (v *volume) addEntry(ctx context.Context, directory format.FileID, name string, change func() error) error {
-	return v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
-		if len(index.names[foldName(name)]) > 0 {
-			return ntstatus.ObjectNameCollision
-		}
-		err := change()
-		if err == nil && index.generation != 0 {
-			index.generation++
-			index.addName(name)
-		}
-		return err
-	})
+func (index *nameIndex) removeName(name string) {
+	folded := foldName(name)
+	if index.names[folded] = slices.DeleteFunc(index.names[folded], func(stored string) bool { return stored == name }); len(index.names[folded]) == 0 {
+		delete(index.names, folded)
+	}
 }
 
-// addRenamedEntry is addEntry for a rename or link, and fails with errNameChanged. It does not advance the index's
-// generation, so the next findStoredName lists the directory.
-func (v *volume) addRenamedEntry(ctx context.Context, entry link, change func() error) error {
-	return v.useNameIndex(ctx, entry.getParent(), entry.getName(), func(index *nameIndex) error {
-		if len(index.names[foldName(entry.getName())]) > 0 {
+// changeEntries calls change, which removes one entry, sets another, or does both at once. Either can be empty. It fails with
+// errNameChanged if target does not exist, and this client has added another spelling of it since findStoredName.
+func (v *volume) changeEntries(ctx context.Context, removed link, target location, change func() error) error {
+	switch {
+	case removed.isRoot():
+		return v.changeDirectory(ctx, target.getParent(), "", target.getName(), target.exists, change)
+	case target.isRoot():
+		return v.changeDirectory(ctx, removed.getParent(), removed.getName(), "", false, change)
+	case removed.getParent() == target.getParent():
+		return v.changeDirectory(ctx, target.getParent(), removed.getName(), target.getName(), target.exists, change)
+	}
+	// The indexes are taken in the order of their directories, so that two opposite renames cannot deadlock.
+	if first, second := removed.getParent(), target.getParent(); bytes.Compare(first[:], second[:]) < 0 {
+		return v.changeEntries(ctx, removed, location{}, func() error { return v.changeEntries(ctx, link{}, target, change) })
+	}
+	return v.changeEntries(ctx, link{}, target, func() error { return v.changeEntries(ctx, removed, location{}, change) })
+}
+
+// changeDirectory is changeEntries within one directory. Either name can be empty.
+func (v *volume) changeDirectory(ctx context.Context, directory format.FileID, removedName, targetName string, isReplacement bool, change func() error) error {
+	if !v.needsNameIndex(removedName) && !v.needsNameIndex(targetName) {
+		return change()
+	}
+	return v.useNameIndex(ctx, directory, func(index *nameIndex) error {
+		if folded := foldName(targetName); !isReplacement && v.needsNameIndex(targetName) && len(index.names[folded]) > 0 && folded != foldName(removedName) {
 			return errNameChanged
 		}
-		err := change()
-		if err == nil {
-			index.addName(entry.getName())
+		if err := change(); err != nil || index.generation == 0 {
+			return err
 		}
-		return err
-	})
-}
-
-// removeEntry calls change, which removes name from directory.
-func (v *volume) removeEntry(ctx context.Context, directory format.FileID, name string, change func() error) error {
-	return v.useNameIndex(ctx, directory, name, func(index *nameIndex) error {
-		err := change()
-		if folded := foldName(name); err == nil && index.generation != 0 {
+		// The directory's generation advances for each entry that has changed.
+		if index.generation++; removedName != "" && targetName != "" && !v.inodes.GetNameFolding().AreEqual(removedName, targetName) {
 			index.generation++
-			if index.names[folded] = slices.DeleteFunc(index.names[folded], func(stored string) bool { return stored == name }); len(index.names[folded]) == 0 {
-				delete(index.names, folded)
-			}
 		}
-		return err
+		if index.removeName(removedName); targetName != "" && !isReplacement {
+			index.addName(targetName)
+		}
+		return nil
 	})
 }

@@ -105,7 +105,7 @@ func (h *Handle) describe(ctx context.Context, inode namespace.Info) (info Info,
 	} else {
 		info = h.node.volume.newInfo(inode)
 	}
-	if fixed := h.fixedWriteTime.Load(); fixed != nil && h.hasWrittenSinceFixedTime.Load() {
+	if fixed := h.fixedWriteTime.Load(); fixed != nil && fixed.Equal(inode.ExplicitModifyTime) && h.hasWrittenSinceFixedTime.Load() {
 		info.Write = *fixed
 	}
 	if info.IsDeletePending = h.node.isDeletePending() || info.LinkCount == 0; info.IsDeletePending && h.streamName == "" {
@@ -190,9 +190,14 @@ func (h *Handle) SetBasicInfo(ctx context.Context, times Times, attributes Attri
 	})
 }
 
-// restoreWriteTime sets the handle's fixed write time again if its writes have followed it.
-func (h *Handle) restoreWriteTime(ctx context.Context, n *node) (err error) {
-	if fixed := h.fixedWriteTime.Load(); fixed != nil && h.hasWrittenSinceFixedTime.Load() {
+// restoreWriteTime sets the handle's fixed write time again if its writes have followed it, and no other time has been set.
+func (h *Handle) restoreWriteTime(ctx context.Context, n *node) error {
+	fixed := h.fixedWriteTime.Load()
+	if fixed == nil || !h.hasWrittenSinceFixedTime.Load() {
+		return nil
+	}
+	inode, err := n.inodes.Stat(ctx, n.id)
+	if err == nil && fixed.Equal(inode.ExplicitModifyTime) {
 		_, err = n.inodes.SetAttributes(ctx, n.id, namespace.AttributeChange{ModifyTime: fixed})
 	}
 	return err

@@ -3,6 +3,7 @@ package winfs
 import (
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,8 +35,27 @@ func FuzzParsePath(f *testing.F) {
 		}
 		for _, name := range parsed.names {
 			require.NotContains(t, []string{"", ".", ".."}, name)
-			require.False(t, strings.ContainsAny(name, reservedCharacters+"/\x00"))
+			require.False(t, strings.ContainsAny(name, "/\x00"))
+			name = escapeName(name)
+			require.False(t, strings.ContainsAny(name, reservedCharacters))
 			require.True(t, len(name) > maxPatternLength || matchPattern(name, name))
 		}
+	})
+}
+
+func FuzzEscapeName(f *testing.F) {
+	for _, name := range []string{"Acme Inc.", "Re: offer ", "M\xf6ller", "a\uf022b", "\uf029\uf029", "\uef80\x80", "\x01\uf000", "\ufffd"} {
+		f.Add(name)
+	}
+	f.Fuzz(func(t *testing.T, stored string) {
+		if isReservedName(stored) || strings.Contains(stored, "\x00") {
+			return
+		}
+		encoded := encodeName(stored, true)
+		require.True(t, utf8.ValidString(encoded))
+		require.NotContains(t, finalCharacters, encoded[len(encoded)-1:])
+		parsed, err := parsePath(encoded)
+		require.NoError(t, err)
+		require.Equal(t, []string{stored}, parsed.names)
 	})
 }

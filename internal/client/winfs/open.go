@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
@@ -239,7 +240,10 @@ func (o *opening) overwriteFile(ctx context.Context, n *node) (err error) {
 	if o.Action = Overwritten; o.Disposition == Supersede {
 		o.Action = Superseded
 	}
-	if err := o.Handle.contents.truncate(ctx, 0); err != nil {
+	err = o.Handle.contents.(fileContents).file.WithContext(ctx).Require(vfs.Checks{ResolveName: o.resolveID}).Truncate(0)
+	if errors.Is(err, content.ErrNameChanged) {
+		return errNameChanged
+	} else if err != nil {
 		return err
 	}
 	if err := removeStreams(ctx, n.inodes, n.id); err != nil {
@@ -252,6 +256,15 @@ func (o *opening) overwriteFile(ctx context.Context, n *node) (err error) {
 		o.target.info, err = n.inodes.Stat(ctx, n.id)
 	}
 	return err
+}
+
+// resolveID is the content.NameResolver of the path.
+func (o *opening) resolveID(ctx context.Context) (format.FileID, error) {
+	target, err := o.volume.resolve(ctx, o.target.names)
+	if errors.Is(err, ntstatus.ObjectPathNotFound) || err == nil && !target.exists {
+		err = fs.ErrNotExist
+	}
+	return target.info.ID, err
 }
 
 func (o *opening) createEntry(ctx context.Context) error {
@@ -310,7 +323,7 @@ func newInode(mode fs.FileMode, attributes Attributes) namespace.NewInode {
 }
 
 func (o *opening) createDirectory(ctx context.Context, parent namespace.Info) error {
-	err := o.volume.addEntry(ctx, parent.ID, o.target.getName(), func() (err error) {
+	err := o.volume.changeEntries(ctx, link{}, o.target, func() (err error) {
 		o.target.info, err = o.volume.inodes.Create(ctx, parent, o.target.getName(), newInode(fs.ModeDir|0o755, o.Attributes))
 		return err
 	})
@@ -337,7 +350,7 @@ func (o *opening) createFile(ctx context.Context, parent namespace.Info) error {
 		if err != nil {
 			return err
 		}
-		return o.volume.addEntry(ctx, parent.ID, o.target.getName(), func() (err error) {
+		return o.volume.changeEntries(ctx, link{}, o.target, func() (err error) {
 			o.target.info, err = n.inodes.Link(ctx, n.id, parent.ID, o.target.getName(), false)
 			return err
 		})

@@ -19,6 +19,7 @@ const Separator = `\`
 
 // parsedPath is a path of the form dir\file:stream:$DATA.
 type parsedPath struct {
+	// names are unescaped.
 	names []string
 	// streamName is empty for the contents of a file.
 	streamName string
@@ -48,11 +49,11 @@ func parsePath(path string) (parsed parsedPath, err error) {
 		return parsed, nil
 	}
 	parsed.names = strings.Split(path, Separator)
-	for _, name := range parsed.names {
+	for index, name := range parsed.names {
 		if name == ".." {
 			return parsed, ntstatus.ObjectPathSyntaxBad
 		}
-		if name == "" || name == "." || strings.Contains(name, "/") || escapeName(name) != name {
+		if parsed.names[index] = unescapeName(name); isReservedName(parsed.names[index]) || strings.ContainsFunc(name, isForbidden) {
 			return parsed, ntstatus.ObjectNameInvalid
 		}
 	}

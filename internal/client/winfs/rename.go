@@ -31,8 +31,10 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 			if target.exists {
 				destination, flags = target.link, 0
 			}
-			err := inodes.ChangeWithin(ctx, append(conditions, source.newCondition(n.id)), func(conditional *vfs.Inodes) error {
-				return conditional.Rename(ctx, source.getParent(), source.getName(), destination.getParent(), destination.getName(), flags)
+			err := n.volume.changeEntries(ctx, source, location{link: destination, exists: target.exists}, func() error {
+				return inodes.ChangeWithin(ctx, append(conditions, source.newCondition(n.id)), func(conditional *vfs.Inodes) error {
+					return conditional.Rename(ctx, source.getParent(), source.getName(), destination.getParent(), destination.getName(), flags)
+				})
 			})
 			if err == nil {
 				n.volume.recordRename(ctx, n, source, destination, h.isDirectory)
@@ -58,9 +60,11 @@ func (h *Handle) Link(ctx context.Context, path string, mayReplace bool) error {
 	}
 	return h.changeName(ctx, path, func(n *node, _ link, target location, _ link) error {
 		return h.claimTarget(ctx, target, mayReplace, func(inodes *vfs.Inodes, conditions namespace.Ancestry) error {
-			err := inodes.ChangeWithin(ctx, conditions, func(conditional *vfs.Inodes) error {
-				_, err := conditional.Link(ctx, n.id, target.getParent(), target.getName(), target.exists)
-				return err
+			err := n.volume.changeEntries(ctx, link{}, target, func() error {
+				return inodes.ChangeWithin(ctx, conditions, func(conditional *vfs.Inodes) error {
+					_, err := conditional.Link(ctx, n.id, target.getParent(), target.getName(), target.exists)
+					return err
+				})
 			})
 			if err == nil {
 				n.volume.reportChange(target.link, Added, ChangeFileName)
@@ -142,10 +146,8 @@ func (h *Handle) attemptNameChange(ctx context.Context, names []string, change n
 // claimTarget calls change while no client can open the file that target has, if any. change must apply on conditions.
 func (h *Handle) claimTarget(ctx context.Context, target location, mayReplace bool, change func(inodes *vfs.Inodes, conditions namespace.Ancestry) error) error {
 	switch {
-	case !target.exists && target.isSameEntry(h.getLink()): // Only the spelling changes.
-		return change(h.node.inodes, nil)
 	case !target.exists:
-		return h.node.volume.addRenamedEntry(ctx, target.link, func() error { return change(h.node.inodes, nil) })
+		return change(h.node.inodes, nil)
 	case !mayReplace:
 		return ntstatus.ObjectNameCollision
 	case getAttributes(target.info)&(Directory|ReadOnly) != 0, h.isDirectory:

@@ -32,10 +32,11 @@ func NewShare(name string, source *vfs.Volume) *Share {
 
 // Close follows the Close of every handle, and precedes that of the client.
 func (s *Share) Close() {
-	if !s.hasVolumeList() {
+	if s.hasVolumeList() {
+		s.set.DisableSessionRecovery()
+	} else {
 		s.root.disableRecovery()
 	}
-	s.pruneMembers(0)
 }
 
 // WaitForAborts returns when no call that has failed so far can still take effect, or ctx has ended.

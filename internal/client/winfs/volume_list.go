@@ -78,15 +78,16 @@ func (s *Share) listVolumeEntries(ctx context.Context) ([]Entry, error) {
 	volumes, err := s.set.List(ctx)
 	entries := []Entry{{".", s.describeRoot("")}, {"..", s.describeRoot("")}}
 	for _, listed := range volumes {
-		entries = append(entries, Entry{escapeName(listed.Name), s.describeRoot(listed.Name)})
+		entries = append(entries, Entry{encodeName(listed.Name, true), s.describeRoot(listed.Name)})
 	}
 	return entries, err
 }
 
-// openMember prefers the volume with exactly this name to one with another spelling.
+// openMember prefers the volume with exactly this name to one with another spelling. A name under which the device has ever
+// opened a volume stands for no other, since programs keep their paths after it has lost that one.
 func (s *Share) openMember(ctx context.Context, name string) (_ *volume, release func(), err error) {
 	reference, err := s.set.Open(ctx, name)
-	if errors.Is(err, errcode.NotFound) {
+	if errors.Is(err, errcode.NotFound) && !s.set.WasOpened(name) {
 		volumes, listErr := s.set.List(ctx)
 		index := slices.IndexFunc(volumes, func(listed vfs.VolumeEntry) bool { return foldName(listed.Name) == foldName(name) })
 		if index < 0 {
@@ -110,23 +111,19 @@ func (s *Share) openMember(ctx context.Context, name string) (_ *volume, release
 		s.mutex.Lock()
 		m.referenceCount--
 		s.mutex.Unlock()
-		s.pruneMembers(maxMemberCount)
+		s.pruneMembers()
 		reference.Release()
 	}, nil
 }
 
-// pruneMembers drops unused volumes while the share has more than limit.
-func (s *Share) pruneMembers(limit int) {
+// pruneMembers drops unused volumes while the share has too many. It leaves their recovery enabled, because all volumes
+// of a shard have one retention of open files.
+func (s *Share) pruneMembers() {
 	s.mutex.Lock()
-	var dropped []*volume
+	defer s.mutex.Unlock()
 	for source, m := range s.members {
-		if len(s.members) > limit && m.referenceCount == 0 {
-			dropped = append(dropped, m.volume)
+		if len(s.members) > maxMemberCount && m.referenceCount == 0 {
 			delete(s.members, source)
 		}
-	}
-	s.mutex.Unlock()
-	for _, v := range dropped {
-		v.disableRecovery()
 	}
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Each poll compares the directory's generation. Some also compare its listing, for changes within its files: the
-	// more entries it has, the fewer.
+	// Each poll compares the directory's generation. Its listing is compared too, for changes within its files: the
+	// more entries it has, the less often.
 	pollInterval       = 2 * time.Second
 	minPollsPerListing = 5
 	entriesPerPoll     = 100
@@ -174,12 +174,15 @@ func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursiv
 		return h.watch, nil
 	}
 	v, w := h.node.volume, &watch{directory: h.node.id, filter: filter, isRecursive: isRecursive, updated: make(chan struct{})}
-	state, err := h.fetchDirectoryState(ctx, directoryState{}, filter)
+	version, err := h.fetchNamesVersion(ctx)
 	if err != nil {
 		return nil, err
 	}
 	ctx, w.stopPolling = context.WithCancel(ctx)
-	go h.pollDirectory(ctx, w, state)
+	go h.pollNames(ctx, w, version)
+	if filter&^(ChangeFileName|ChangeDirectoryName) != 0 && !h.isVolumeList() {
+		go v.pollContents(ctx, w)
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	h.watch, v.watches[w] = w, true
@@ -206,47 +209,52 @@ func (h *Handle) stopWatch() {
 	}
 }
 
-// directoryState is what a poll compares.
-type directoryState struct {
-	generation, listingHash uint64
-	// pollsUntilListing is 0 if the next poll lists the directory.
-	pollsUntilListing int
-}
-
-func (h *Handle) fetchDirectoryState(ctx context.Context, previous directoryState, filter ChangeFilter) (state directoryState, err error) {
+// fetchNamesVersion returns a value that changes with the names of the handle's directory.
+func (h *Handle) fetchNamesVersion(ctx context.Context) (uint64, error) {
 	if h.isVolumeList() {
 		entries, err := h.share.listVolumeEntries(ctx)
-		return directoryState{listingHash: xxhash.Sum64(fmt.Append(nil, entries))}, err
+		return xxhash.Sum64(fmt.Append(nil, entries)), err
 	}
-	v := h.node.volume
-	directory, err := v.inodes.Stat(ctx, h.node.id)
+	directory, err := h.node.volume.inodes.Stat(ctx, h.node.id)
 	if errors.Is(err, errcode.FileDeleted) || err == nil && directory.LinkCount == 0 {
-		return state, ntstatus.DeletePending
+		return 0, ntstatus.DeletePending
 	}
-	state = directoryState{directory.Generation, previous.listingHash, previous.pollsUntilListing - 1}
-	if err != nil || filter&^(ChangeFileName|ChangeDirectoryName) == 0 || previous.pollsUntilListing > 0 && state.generation == previous.generation {
-		return state, err
-	}
-	digest, entryCount := xxhash.New(), 0
-	err = v.visitEntries(ctx, h.node.id, func(entry namespace.Entry) {
-		entryCount++
-		fmt.Fprintln(digest, entry.Info.PlaintextGeneration, entry.Info.ChangeIndex)
-	})
-	return directoryState{directory.Generation, digest.Sum64(), minPollsPerListing - 1 + entryCount/entriesPerPoll}, err
+	return directory.Generation, err
 }
 
-func (h *Handle) pollDirectory(ctx context.Context, w *watch, previous directoryState) {
+func (h *Handle) pollNames(ctx context.Context, w *watch, previous uint64) {
 	for range periodic.Ticks(ctx, pollInterval) {
-		state, err := h.fetchDirectoryState(ctx, previous, w.filter)
-		if errors.Is(err, ntstatus.DeletePending) {
+		switch version, err := h.fetchNamesVersion(ctx); {
+		case errors.Is(err, ntstatus.DeletePending):
 			h.node.volume.setWatchStatus(w, ntstatus.DeletePending)
+		case err == nil && version != previous:
+			h.node.volume.setWatchStatus(w, ntstatus.NotifyEnumDir)
+			previous = version
 		}
-		if err != nil {
+	}
+}
+
+// pollContents reports changes within the files of the directory of w.
+func (v *volume) pollContents(ctx context.Context, w *watch) {
+	type version struct{ generation, changeIndex uint64 }
+	var previous map[format.FileID]version
+	for delay := time.Duration(0); periodic.Sleep(ctx, delay) == nil; {
+		current, isChanged := map[format.FileID]version{}, false
+		err := v.visitEntries(ctx, w.directory, func(entry namespace.Entry) {
+			info := entry.Info
+			current[info.ID] = version{info.PlaintextGeneration, info.ChangeIndex}
+			if known, isKnown := previous[info.ID]; isKnown {
+				isChanged = isChanged || known != current[info.ID]
+			} else { // pollNames has reported the entry, perhaps before it got contents or attributes.
+				isChanged = isChanged || info.Size > 0 || info.AttributeVersion > 1
+			}
+		})
+		if delay = pollInterval * time.Duration(minPollsPerListing+len(current)/entriesPerPoll); err != nil {
 			continue
 		}
-		if state.generation != previous.generation || state.listingHash != previous.listingHash {
-			h.node.volume.setWatchStatus(w, ntstatus.NotifyEnumDir)
+		if isChanged && previous != nil {
+			v.setWatchStatus(w, ntstatus.NotifyEnumDir)
 		}
-		previous = state
+		previous = current
 	}
 }

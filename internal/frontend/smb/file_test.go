@@ -218,3 +218,16 @@ func TestShareOfAllVolumes(t *testing.T) {
 		require.Equal(t, ntstatus.AccessDenied, root.Rename(`matter\a`, false))
 	})
 }
+
+func TestCloseKeepsLaterWriteTime(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
+		first, second := alice.openFile("brief", readWrite, winfs.ShareAll), bob.openFile("brief", readWrite, winfs.ShareAll)
+		require.NoError(t, first.SetInfo(message.ClassBasic, message.BasicInformation{FileTimes: message.FileTimes{LastWriteTime: 2e17}}))
+		require.NoError(t, first.Write(0, []byte("text")))
+		require.NoError(t, second.SetInfo(message.ClassBasic, message.BasicInformation{FileTimes: message.FileTimes{LastWriteTime: 3e17}}))
+		require.NoError(t, first.Close())
+		info, err := second.Stat()
+		require.NoError(t, err)
+		require.EqualValues(t, int64(3e17), info.Basic.LastWriteTime)
+	})
+}

@@ -81,7 +81,8 @@ func (c *bufferedConn) receive() {
 }
 
 func (c *bufferedConn) Read(buffer []byte) (int, error) {
-	for isOpen := true; len(c.unread) == 0; {
+	for len(c.unread) == 0 {
+		var isOpen bool
 		if c.unread, isOpen = <-c.chunks; !isOpen {
 			return 0, io.EOF
 		}

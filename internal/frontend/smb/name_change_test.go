@@ -2,6 +2,7 @@ package smb_test
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -9,11 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
 
@@ -103,5 +106,33 @@ func TestDeleteOnCloseFollowsOtherLaptopsRename(t *testing.T) {
 		require.NoError(t, bob.openFile("brief", winfs.Delete, winfs.ShareAll).Rename("moved", false))
 		err = file.Close()
 		knownbug.ExpectFailure(t, "smb1", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// The overwrite starts at a later instant of the rename in each round.
+func TestOverwriteSparesFileThatConditionalRenameHasMoved(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, _ *laptop) {
+		volume, renameCount := openVolume(t, dialWithoutTimeout(cluster, "sdk")), 0
+		cluster.Net.SetHostFaults("sdk", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+		for round := range 12 {
+			name := fmt.Sprint("report", round)
+			alice.writeFile(name, "old")
+			info, err := volume.Stat(t.Context(), "/"+name)
+			require.NoError(t, err)
+			renamed := make(chan error)
+			go func() {
+				renamed <- volume.RenameIfUnchanged(t.Context(), "/"+name, "/archived"+name, vfs.Preconditions{"/" + name: info})
+			}()
+			time.Sleep(time.Duration(round) * 2 * oneWayDelay)
+			file, err := alice.Open(winfs.OpenRequest{Path: name, Access: readWrite, ShareMode: winfs.ShareAll, Disposition: winfs.OverwriteIf})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(file.Write(0, []byte("new")), file.Close()))
+			if <-renamed == nil {
+				renameCount++
+				require.Equal(t, "old", alice.readFile("archived"+name))
+			}
+			require.Equal(t, "new", alice.readFile(name))
+		}
+		require.Positive(t, renameCount)
 	})
 }

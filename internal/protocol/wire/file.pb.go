@@ -1158,8 +1158,10 @@ type LockCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in UpdateLocksRequest.
 	ObservedVersion uint64 `protobuf:"varint,1,opt,name=observed_version,json=observedVersion,proto3" json:"observed_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The check also fails while an expired session could recover locks on the file. It needs feature level 4.
+	IncludesTombstones bool `protobuf:"varint,2,opt,name=includes_tombstones,json=includesTombstones,proto3" json:"includes_tombstones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LockCheck) Reset() {
@@ -1197,6 +1199,13 @@ func (x *LockCheck) GetObservedVersion() uint64 {
 		return x.ObservedVersion
 	}
 	return 0
+}
+
+func (x *LockCheck) GetIncludesTombstones() bool {
+	if x != nil {
+		return x.IncludesTombstones
+	}
+	return false
 }
 
 // FreezeCount is a value of FileRecord.freeze_count.
@@ -2309,9 +2318,10 @@ const file_file_proto_rawDesc = "" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +
-	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"6\n" +
+	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"g\n" +
 	"\tLockCheck\x12)\n" +
-	"\x10observed_version\x18\x01 \x01(\x04R\x0fobservedVersion\"#\n" +
+	"\x10observed_version\x18\x01 \x01(\x04R\x0fobservedVersion\x12/\n" +
+	"\x13includes_tombstones\x18\x02 \x01(\bR\x12includesTombstones\"#\n" +
 	"\vFreezeCount\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb2\x01\n" +
 	"\n" +

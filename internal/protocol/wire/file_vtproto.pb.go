@@ -976,6 +976,16 @@ func (m *LockCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesTombstones {
+		i--
+		if m.IncludesTombstones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ObservedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedVersion))
 		i--
@@ -2261,6 +2271,9 @@ func (m *LockCheck) SizeVT() (n int) {
 	_ = l
 	if m.ObservedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedVersion))
+	}
+	if m.IncludesTombstones {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4894,6 +4907,26 @@ func (m *LockCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesTombstones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesTombstones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

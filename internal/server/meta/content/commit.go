@@ -53,7 +53,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if request.AttributeVersion != 0 && request.AttributeVersion < e.record.ModeVersion {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, ModeVersion: e.record.ModeVersion}, nil
 	}
-	if check := request.LockCheck; check != nil && HasLaterLocks(loadLockTable(b.tx, key), request.Operation.Session, check.ObservedVersion) {
+	if check := request.LockCheck; check != nil && isLockCheckOutdated(b.tx, key, request.Operation.Session, check) {
 		return &wire.CommitResponse{Status: wire.CommitResponse_CONFLICT, HasLaterLocks: true}, nil
 	}
 	if e.hasConflict(request) {

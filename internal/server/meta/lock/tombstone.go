@@ -10,15 +10,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
 const (
 	// prefixTombstoneCount has the number of tombstones ever added.
-	prefixTombstoneCount byte = 0x2c + iota
-	// prefixTombstones and a file have the sessions of the file's tombstones, as 8 bytes each.
-	prefixTombstones
+	prefixTombstoneCount byte = 0x2c
 	// prefixTombstoneRing and an index below maxTombstones have the session and file of a tombstone.
-	prefixTombstoneRing
+	prefixTombstoneRing byte = 0x2e
 )
 
 // maxTombstones bounds the tombstones of a shard, since a crashed client never returns. The oldest is evicted.
@@ -26,20 +25,18 @@ const maxTombstones = 1 << 16
 
 const sessionSize = 8
 
-func makeTombstonesKey(file []byte) []byte { return slices.Concat([]byte{prefixTombstones}, file) }
-
 func addTombstone(tx kv.Writer, file []byte, sessionID uint64) {
 	ringKey := binary.BigEndian.AppendUint64([]byte{prefixTombstoneRing}, incrementCounter(tx, prefixTombstoneCount)%maxTombstones)
 	if evicted := tx.Get(ringKey); evicted != nil {
 		removeTombstone(tx, evicted[sessionSize:], binary.BigEndian.Uint64(evicted))
 	}
-	key, encoded := makeTombstonesKey(file), binary.BigEndian.AppendUint64(nil, sessionID)
+	key, encoded := content.MakeTombstonesKey(file), binary.BigEndian.AppendUint64(nil, sessionID)
 	tx.Set(ringKey, slices.Concat(encoded, file))
 	tx.Set(key, slices.Concat(tx.Get(key), encoded))
 }
 
 func removeTombstone(tx kv.Writer, file []byte, sessionID uint64) (isFound bool) {
-	key := makeTombstonesKey(file)
+	key := content.MakeTombstonesKey(file)
 	sessions := tx.Get(key)
 	for offset := 0; offset < len(sessions); offset += sessionSize {
 		if binary.BigEndian.Uint64(sessions[offset:]) != sessionID {
@@ -59,7 +56,7 @@ func removeTombstone(tx kv.Writer, file []byte, sessionID uint64) (isFound bool)
 // stay valid, because all of their locks were once held together. Any other acquisition removes them all.
 func consumeTombstones(tx kv.Writer, file []byte, request *wire.UpdateLocksRequest) error {
 	if request.PreviousSession == 0 {
-		if key := makeTombstonesKey(file); tx.Get(key) != nil {
+		if key := content.MakeTombstonesKey(file); tx.Get(key) != nil {
 			tx.Delete(key)
 		}
 	} else if !removeTombstone(tx, file, request.PreviousSession) {
