@@ -37,7 +37,7 @@ func (e *TruncatedError) Error() string {
 // not remove the segment during the call.
 //
 // It never creates or extends the file, since the zeros would hide the loss. It erases the bytes that
-// exist, and returns a TruncatedError.
+// exist, and returns a TruncatedError. It erases around unreadable pages, and returns an UnerasedError.
 func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	l.mutex.Lock()
 	index, err := l.findSealedSegment(number)
@@ -60,22 +60,30 @@ func (l *Log) Erase(number uint64, ranges []ByteRange) error {
 	info, err := l.options.FS.Stat(l.getPath(segment))
 	if errors.Is(err, fs.ErrNotExist) {
 		return &TruncatedError{Segment: number}
+	}
+	var file vfs.File
+	if err == nil {
+		file, err = l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
+	}
+	if disk.IsFileCorrupt(err) {
+		return l.recordUnerasedRanges(number, ranges)
 	} else if err != nil {
 		return err
 	}
-	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
+	var unerased []ByteRange
 	for _, r := range ranges {
-		if err := writeZeros(file, r.Offset, min(r.Offset+r.Length, info.Size())); err != nil {
+		parts, err := eraseRange(file, r.Offset, min(r.Offset+r.Length, info.Size()))
+		if unerased = append(unerased, parts...); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
-	if err := errors.Join(file.SyncData(), file.Close()); err != nil || info.Size() >= min(segment.Size, segment.FileSize) {
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
 		return err
 	}
-	return &TruncatedError{Segment: number, FileSize: info.Size()}
+	if err = l.recordUnerasedRanges(number, unerased); info.Size() < min(segment.Size, segment.FileSize) {
+		return errors.Join(err, &TruncatedError{Segment: number, FileSize: info.Size()})
+	}
+	return err
 }
 
 // eraseTail durably erases the bytes of file from offset on, and returns the file's size. The file

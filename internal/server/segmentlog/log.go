@@ -74,6 +74,9 @@ type Options struct {
 	// MinSegment is the least number of a new segment. A caller that stores positions sets it, so that
 	// they are not reused if segment files are lost.
 	MinSegment uint64
+	// ToleratesUnreadablePages lets Open go on after a bad sector or a corrupt inode. The caller then reads the log with
+	// SalvageSegment, and must accept records after a torn one.
+	ToleratesUnreadablePages bool
 	// Executor, if set, runs the callbacks instead of the writer goroutine, and a write starts only at the end of its
 	// turn. It must outlast the log, and must not call a method that waits.
 	Executor *executor.Executor

@@ -105,6 +105,7 @@ func (l *Log) useReader(number uint64, windowSize int, use func(*segmentReader) 
 // segmentReader parses the first size bytes of a segment file.
 type segmentReader struct {
 	file         io.ReaderAt
+	pages        *pageReader // nil unless it is file
 	segment      Segment
 	size         int64
 	windowSize   int // the least number of bytes to read at once

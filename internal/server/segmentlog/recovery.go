@@ -1,6 +1,7 @@
 package segmentlog
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -30,47 +31,55 @@ func (l *Log) recoverSegments() error {
 		// A crash during a rename can leave both names on a file system without atomic renames.
 		isDuplicate := isSegment && segment.Number < l.tail.Segment
 		if isDuplicate || strings.HasSuffix(name, spareSuffix) {
-			if err := fileSystem.Remove(path); err != nil {
+			if err := l.removeFile(path); err != nil {
 				return err
 			}
 			continue
 		}
 		if f, isReserve := parseReserveName(name); isReserve {
-			if err := l.prepareReserveFile(f); err != nil && !disk.LacksSpace(err) {
+			if err := l.prepareReserveFile(f); err != nil && !disk.LacksSpace(err) && !disk.IsFileCorrupt(err) {
 				return err
 			}
 		}
 		if !isSegment {
 			continue
 		}
+		l.tail.Segment = segment.Number + 1
 		info, err := fileSystem.Stat(path)
-		if err != nil {
-			return err
-		}
-		segment.FileSize = info.Size()
-		if !segment.sealed {
-			if segment, err = l.recoverSegment(segment); err != nil {
-				return err
+		if err == nil {
+			if segment.FileSize = info.Size(); !segment.sealed {
+				segment, err = l.recoverSegment(segment)
 			}
 		}
-		l.addSegment(segment)
-		l.tail.Segment = segment.Number + 1
+		if err == nil {
+			l.addSegment(segment)
+		} else if !l.options.ToleratesUnreadablePages || !disk.IsFileCorrupt(err) { // Otherwise it counts as missing, and stays.
+			return err
+		}
 	}
 	return nil
 }
 
 // recoverSegment seals a segment at the start of its torn tail. It takes the largest durable size of any valid header,
 // searching for the salt to get past damaged bytes, and verifies the records from there to the first invalid one. It
-// writes those again (see rewriteRange), erases the tail and syncs the file.
+// writes those again (see rewriteRange), erases the tail and syncs the file. If an unreadable page may hide the true tail,
+// the segment keeps its whole file.
 func (l *Log) recoverSegment(segment Segment) (Segment, error) {
 	file, err := l.options.FS.OpenReadWrite(l.getPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return Segment{}, err
 	}
 	reader := &segmentReader{file: file, segment: segment, size: segment.FileSize, windowSize: scanWindowSize}
-	var syncedSize int64
-	if syncedSize, segment.Size, err = reader.findTornTail(); err == nil {
-		err = rewriteRange(file, syncedSize, segment.Size)
+	if l.options.ToleratesUnreadablePages {
+		reader.tolerateUnreadablePages()
+	}
+	syncedSize, tailOffset, err := reader.findTornTail()
+	switch err = cmp.Or(err, reader.pages.checkDrive()); {
+	case err != nil:
+	case reader.pages.hasUnreadablePage(syncedSize, segment.FileSize):
+		segment.Size, err = segment.FileSize, reader.rewriteReadablePages(file, syncedSize)
+	default:
+		segment.Size, err = tailOffset, rewriteRange(file, syncedSize, tailOffset)
 	}
 	if err == nil {
 		segment, err = l.sealSegment(segment, file)

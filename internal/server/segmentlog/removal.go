@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // A file is recycled if it has at least SegmentSize / minSpareDivisor bytes. That includes the segments of a
@@ -20,15 +22,15 @@ func (l *Log) Remove(numbers ...uint64) error {
 			return err
 		}
 		path := l.getPath(segment)
-		if spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/minSpareDivisor) {
+		if !segment.IsDamaged && spareCount+len(spares) < l.options.MaxSpareSegments && segment.FileSize >= int64(l.options.SegmentSize/minSpareDivisor) {
 			if err = l.options.FS.Rename(path, path+spareSuffix); err == nil {
 				segment.RemovalTime = time.Now()
 				spares = append(spares, segment)
 			}
 		} else {
-			err = l.options.FS.Remove(path)
+			err = l.removeFile(path)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !disk.IsFileCorrupt(err) {
 			return err
 		}
 	}
@@ -41,6 +43,14 @@ func (l *Log) Remove(numbers ...uint64) error {
 	for _, spare := range spares {
 		l.spares = append(l.spares, spare)
 		l.usage.SpareBytes += spare.FileSize
+	}
+	return nil
+}
+
+// removeFile leaves a corrupt file, which only a repair of the file system can remove.
+func (l *Log) removeFile(path string) error {
+	if err := l.options.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) && !disk.IsFileCorrupt(err) {
+		return err
 	}
 	return nil
 }

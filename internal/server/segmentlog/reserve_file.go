@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -62,7 +61,7 @@ func (l *Log) ResizeReserveFiles(size int64) error {
 		if heldBytes >= size/2 {
 			return nil
 		}
-		f := reserveFile{id: rand.Uint64(), allocatedSize: roundUp(min(size-heldBytes, int64(l.options.SegmentSize)), pageSize)}
+		f := reserveFile{id: rand.Uint64(), allocatedSize: roundUpToPage(min(size-heldBytes, int64(l.options.SegmentSize)))}
 		if err := l.prepareReserveFile(f); err != nil {
 			return err
 		}
@@ -177,11 +176,11 @@ func (l *Log) RemoveIntoReserve(maxReserveBytes int64, numbers ...uint64) error 
 			return err
 		}
 		l.mutex.Lock()
-		isNeeded := l.usage.ReserveFileBytes < maxReserveBytes && len(l.reserveFiles) < maxReserveFiles && segment.FileSize >= minReserveFileBytes
+		isNeeded := !segment.IsDamaged && l.usage.ReserveFileBytes < maxReserveBytes && len(l.reserveFiles) < maxReserveFiles && segment.FileSize >= minReserveFileBytes
 		l.mutex.Unlock()
 		f := reserveFile{id: rand.Uint64(), allocatedSize: segment.FileSize}
 		if !isNeeded || l.options.FS.Rename(l.getPath(segment), l.getReservePath(f)) != nil {
-			if err := l.options.FS.Remove(l.getPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := l.removeFile(l.getPath(segment)); err != nil {
 				return err
 			}
 			continue

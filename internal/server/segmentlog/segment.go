@@ -36,6 +36,8 @@ type Segment struct {
 	Recycled bool
 	// RemovalTime is when that segment was removed, for a spare and while Recycled is set.
 	RemovalTime time.Time
+	// IsDamaged is set once Erase has met an unreadable page. Such a file is not recycled.
+	IsDamaged bool
 
 	sealed bool
 	salt   uint32

@@ -145,10 +145,10 @@ func (l *Log) writeBatch(b *batch) error {
 	// Writing up to a page boundary spares the kernel from reading the last page first.
 	start, length := int64(b.start.Offset), len(b.data)
 	end := start + int64(length)
-	paddedEnd := roundUp(end, pageSize)
+	paddedEnd := roundUpToPage(end)
 	if fillSize := int64(min(maxZeroFillSize, l.options.SegmentSize/16)); end > segment.FileSize && int64(length) < fillSize/4 {
 		fillLimit := cmp.Or(segment.allocatedSize/pageSize*pageSize, int64(l.options.SegmentSize))
-		paddedEnd = max(paddedEnd, roundUp(min(end+fillSize, fillLimit), pageSize))
+		paddedEnd = max(paddedEnd, roundUpToPage(min(end+fillSize, fillLimit)))
 	}
 	padded := append(b.data, make([]byte, paddedEnd-end)...) //nolint:gocritic // b.data keeps its length
 	b.data = padded[:length]
@@ -228,6 +228,4 @@ func (l *Log) deliverResults(b *batch, err error) {
 	}
 }
 
-func roundUp(value, multiple int64) int64 {
-	return (value + multiple - 1) / multiple * multiple
-}
+func roundUpToPage(value int64) int64 { return (value + pageSize - 1) / pageSize * pageSize }

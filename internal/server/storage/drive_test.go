@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/badsector"
 )
 
 func useFourDrives(c *testCluster) { c.storageConfig.Directories = []string{"/a", "/b", "/c", "/d"} }
@@ -151,6 +152,32 @@ func TestMoveWaitsForOnlyCopyOnRemovedDrive(t *testing.T) {
 		c.drainServer("s0", false)
 		time.Sleep(time.Minute)
 		require.NoError(c, c.disks["s0"].Rename("/removed", "/b"))
+		w.requireConvergence()
+	})
+}
+
+func TestDriveWithUnreadableIndexPageReturnsByItself(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) { c.storageConfig.Directories = []string{"/a", "/b"} }, func(c *testCluster) {
+		w := c.newWorkload(1)
+		w.writeFor(2 * time.Second)
+		time.Sleep(15 * time.Second)
+		var sectors badsector.Set
+		disk := c.crashServer("s0")
+		config := c.getServerConfig("s0", disk)
+		config.FS, config.CacheBytes = sectors.Wrap(disk), 4<<10 // Every lookup reads a table.
+		server, err := Start(config)
+		require.NoError(c, err)
+		c.servers["s0"], c.disks["s0"] = server, disk
+		names, err := disk.List("/a/fragments/index")
+		require.NoError(c, err)
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				sectors.Damage("/a/fragments/index/"+name, 0, 1)
+			}
+		}
+		require.Error(c, server.store.Scrub(c.newContext()))
+		c.waitForGroupCounts(0, testGroupCount)
+		c.waitForGroupCounts(testGroupCount/2, testGroupCount/2)
 		w.requireConvergence()
 	})
 }

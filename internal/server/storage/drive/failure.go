@@ -41,7 +41,7 @@ func (s *Set) detachDrive(index int, store *fragment.Store, cause error) {
 	s.drives[index].store, s.drives[index].err, s.drives[index].isClosing = nil, cause, true
 	if errors.Is(cause, fs.ErrNotExist) {
 		s.drives[index].hasIdentity = false // The drive was removed, and may be back before the next check.
-	} else if errors.Is(cause, disk.ErrAbandoned) { // It has lost nothing.
+	} else if errors.Is(cause, disk.ErrAbandoned) || errors.Is(cause, fragment.ErrIndexDamaged) { // It has lost nothing.
 		s.drives[index].hasIdentity, s.drives[index].retryTime = false, time.Now().Add(reopenDelay)
 	}
 	s.updateLayout(nil)

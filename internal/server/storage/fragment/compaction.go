@@ -43,7 +43,7 @@ func (c *compactor) emptySegment(ctx context.Context, victim candidate) error {
 	if c.buffer == nil {
 		c.buffer = make([]byte, windowBytes)
 	}
-	err := s.log.ScanSegment(segmentlog.Position{Segment: segment}, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
+	err := s.log.SalvageSegment(segmentlog.Position{Segment: segment}, victim.Size, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
 		h, ok := decodeRecordHeader(prefix)
 		s.mutex.Lock()
 		isDead := s.deadRecords.hasRecord(position)
@@ -52,7 +52,7 @@ func (c *compactor) emptySegment(ctx context.Context, victim candidate) error {
 			return nil
 		}
 		return c.moveRecord(ctx, h.key, position)
-	})
+	}, func(segmentlog.ByteRange) error { return nil })
 	if err != nil && !isDataLoss(err) {
 		return err
 	}

@@ -59,23 +59,34 @@ func (s *Store) eraseQueuedRanges(ctx context.Context, activeSegment uint64) err
 			return err
 		}
 		err = s.log.Erase(segment, ranges)
+		var remaining []segmentlog.ByteRange
+		unerased, isDamaged := errors.AsType[*segmentlog.UnerasedError](err)
+		if isDamaged {
+			remaining = unerased.Ranges
+		}
 		if truncated, ok := errors.AsType[*segmentlog.TruncatedError](err); ok {
 			err = s.markTruncatedSegments(map[uint64]int64{segment: truncated.FileSize}, s.checkpointIfFull)
+		} else if isDamaged {
+			err = nil
 		}
 		if err != nil && !errors.Is(err, errcode.NotFound) {
 			return err
 		}
-		if err := s.dequeueErasure(segment, ranges); err != nil {
+		if err := s.dequeueErasure(segment, ranges, remaining); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (s *Store) dequeueErasure(segment uint64, ranges []segmentlog.ByteRange) error {
+// dequeueErasure keeps the remaining parts of ranges, until their pages are readable or compaction has removed the segment.
+func (s *Store) dequeueErasure(segment uint64, ranges, remaining []segmentlog.ByteRange) error {
 	s.mutex.Lock()
 	for _, r := range ranges {
 		s.cache.setValue(encodeErasureKey(segment, r), nil)
+	}
+	for _, r := range remaining {
+		s.cache.setValue(encodeErasureKey(segment, r), encodeIntegers(r.Length))
 	}
 	s.mutex.Unlock()
 	return s.checkpointIfFull()

@@ -53,10 +53,10 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 		return nil, err
 	}
 	index, err := pebble.Open(s.getPath("index"), options)
-	if err != nil && isIndexDamage(err) {
-		s.recordCorruption()
+	if err != nil {
+		return nil, s.recordIndexError(err, isIndexDamage(err))
 	}
-	return index, err
+	return index, nil
 }
 
 // useIndex runs use unless the store has stopped, and keeps the index open meanwhile.
@@ -82,7 +82,7 @@ func (s *Store) readIndex(key []byte, decode func(value []byte) error) error {
 			return nil
 		}
 		if err != nil {
-			return err
+			return s.checkIndexRead(err)
 		}
 		return errors.Join(decode(value), closer.Close())
 	})
@@ -98,7 +98,7 @@ func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (b
 		}
 		iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: kv.GetPrefixEnd(prefix)})
 		if err != nil {
-			return err
+			return s.checkIndexRead(err)
 		}
 		for valid := iterator.First(); valid; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
@@ -109,6 +109,6 @@ func (s *Store) scanIndex(prefix, after []byte, visit func(key, value []byte) (b
 				return errors.Join(err, iterator.Close())
 			}
 		}
-		return iterator.Close()
+		return s.checkIndexRead(iterator.Close())
 	})
 }

@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // windowBytes is the size of a buffer for all sealed blocks of a window.
@@ -126,5 +126,5 @@ func (s *Store) readRun(key Key, l location, first, count int, destination []byt
 
 // isDataLoss tells a read error that concerns the data from one that does not, such as EMFILE.
 func isDataLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || disk.IsUnreadable(err)
 }

@@ -41,7 +41,7 @@ type candidate struct {
 	segmentlog.Segment
 	usedBytes int64
 	isExpired bool
-	// isInterrupted is set if a compaction of the segment has begun.
+	// isInterrupted is set if a compaction of the segment has begun, or it cannot be erased in place.
 	isInterrupted bool
 	// isErasedInPlace is set for a victim that is not compacted.
 	isErasedInPlace bool
@@ -113,6 +113,10 @@ func (s *Store) runReclaimRound(ctx context.Context, isExhaustive bool) (isCompl
 	policy := s.choosePolicy(isExhaustive)
 	// An expired spare must not become the active segment after needsRotation has checked that.
 	if err := s.log.TrimSpares(math.MaxInt, maxSpareAge); err != nil {
+		return false, err
+	}
+
+	if err := s.retryGaps(); err != nil && !disk.LacksSpace(err) {
 		return false, err
 	}
 
@@ -199,10 +203,10 @@ func (s *Store) compactSegments(ctx context.Context, policy reclaimPolicy) (isCo
 			// Copies can have as much padding as their sources, so rounds that free only padding need not end.
 			return !hasFreedGarbage, nil
 		}
-		hasFreedGarbage = hasFreedGarbage || victim.getGarbageBytes() > 0
 		if err := c.emptySegment(ctx, victim); err != nil {
 			return false, err
 		}
+		hasFreedGarbage = hasFreedGarbage || victim.getGarbageBytes() > 0 && s.getSegmentUsage(victim.Number).usedBytes == 0
 	}
 	return true, nil
 }
@@ -253,7 +257,7 @@ func (s *Store) removeSegments(numbers []uint64, isIndexBlocked bool) error {
 }
 
 // listCandidates returns the segments with their usage, and starts the garbage age of those that have
-// new garbage.
+// new garbage. It omits those with a gap. The caller holds reclaimLock.
 func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 	segments, now := s.log.ListSegments(), s.options.WallClock().Unix()
 	candidates := make([]candidate, len(segments))
@@ -267,10 +271,12 @@ func (s *Store) listCandidates() (sealed []candidate, active candidate) {
 			s.counters.setSegment(segment.Number, usage)
 		}
 		s.mutex.Unlock()
-		isExpired := hasGarbage && (usage.usedBytes == 0 || now-usage.garbageTime >= int64(s.options.MaxGarbageAge/time.Second))
-		candidates[index] = candidate{Segment: segment, usedBytes: usage.usedBytes, isExpired: isExpired, isInterrupted: usage.garbageTime == interruptedCompactionTime}
+		isExpired := hasGarbage && (usage.usedBytes == 0 || segment.IsDamaged || now-usage.garbageTime >= int64(s.options.MaxGarbageAge/time.Second))
+		isInterrupted := usage.garbageTime == interruptedCompactionTime || segment.IsDamaged
+		candidates[index] = candidate{Segment: segment, usedBytes: usage.usedBytes, isExpired: isExpired, isInterrupted: isInterrupted}
 	}
-	return candidates[:len(candidates)-1], candidates[len(candidates)-1]
+	sealed, active = candidates[:len(candidates)-1], candidates[len(candidates)-1]
+	return slices.DeleteFunc(sealed, func(c candidate) bool { return s.hasGap(c.Number) }), active
 }
 
 // needsRotation reports whether the active segment holds bytes that can be erased or freed only

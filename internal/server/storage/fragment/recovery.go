@@ -26,6 +26,8 @@ func (s *Store) recoverState() (err error) {
 		MaxSpareSegments: int(min(maxSpareBytes/int64(s.options.SegmentSize), 256)),
 		Executor:         s.options.Executor,
 		MinSegment:       s.applied.Segment + 1,
+
+		ToleratesUnreadablePages: true,
 	})
 	if err != nil {
 		return err
@@ -56,6 +58,9 @@ func (s *Store) loadCheckpoint() error {
 	if err := s.scanIndex([]byte{segmentTable}, nil, s.counters.loadSegment); err != nil {
 		return err
 	}
+	if err := s.scanIndex([]byte(gapKeyPrefix), nil, s.loadGap); err != nil {
+		return err
+	}
 	err = s.scanIndex([]byte{groupTable}, nil, s.counters.loadGroup)
 	for group := range s.counters.groups {
 		s.filters[group] = &groupFilters{}
@@ -74,11 +79,14 @@ func (s *Store) replayLog() error {
 		if segment.Number == checkpoint.Segment {
 			from = checkpoint
 		}
-		err := s.log.ScanSegment(from, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
+		err := s.log.SalvageSegment(from, segment.Size, recordHeaderSize, func(position segmentlog.Position, prefix []byte) error {
 			if position == checkpoint {
 				return nil
 			}
 			return s.replayRecord(position, prefix)
+		}, func(r segmentlog.ByteRange) error {
+			s.recordGap(segment.Number, r)
+			return nil
 		})
 		if err != nil {
 			return err

@@ -13,7 +13,8 @@
 //     space for one. Open then finds the moved blocks in the log, and reports the deleted ones as damaged.
 //   - A read verifies every block that it returns. One that fails is flagged as damaged, and keeps its bytes
 //     and its segment until a change removes it or the put of its replacement is durable.
-//   - Within a minute of an Erase change, no file holds a copy of its blocks. The same holds for a
+//   - An unreadable page is damage to its own blocks. It stops nothing, and nothing is overwritten because of it (gap.go).
+//   - Within a minute of an Erase change, no readable page holds a copy of its blocks. The same holds for a
 //     Delete change after Options.MaxGarbageAge.
 //
 // All methods are safe for concurrent use. The store's mutex is never held during I/O.
@@ -85,8 +86,9 @@ type Store struct {
 	closeOnce func() error
 	failure   chan error
 	stopped   chan struct{} // closed when err is set
-	// corruptionOnce writes the marker of a corrupt index.
-	corruptionOnce sync.Once
+	// markerErrors has the result of writing each marker of a damaged index. markerLock guards it.
+	markerErrors map[string]error
+	markerLock   semaphore
 
 	hashSeed maphash.Seed
 	stalls   stallDetector
@@ -102,6 +104,8 @@ type Store struct {
 	isFlushed    bool
 	pendingFlush <-chan struct{}
 	reclaimer    reclaimer
+	// gaps is by their start. reclaimLock guards it.
+	gaps map[segmentlog.Position]gap
 	// compactedIndexBytes is the index size after its last manual compaction.
 	compactedIndexBytes atomic.Int64
 
@@ -146,10 +150,13 @@ func Open(options Options) (*Store, error) {
 		indexBlocked:          make(signal, 1),
 		manifestGuard:         disk.NewManifestGuard(),
 		bulkGate:              newBulkGate(),
+		markerErrors:          map[string]error{},
+		markerLock:            make(semaphore, 1),
 		reserveLock:           make(semaphore, 1),
 		hashSeed:              maphash.MakeSeed(),
 		isFlushed:             true,
 		counters:              newCounters(),
+		gaps:                  map[segmentlog.Position]gap{},
 		filters:               map[uint32]*groupFilters{},
 	}
 	s.stalls.initialize()
