@@ -53,6 +53,8 @@ type fileCopy struct {
 	// state is that in the snapshot, or nil if that lacks the contents.
 	state           *wire.FileState
 	mayRepeatWrites bool
+	// hasChangedInode is set in a copy, and not in a comparison.
+	hasChangedInode bool
 }
 
 func (f *fileCopy) getShard(c *client.Client) uint32 {
@@ -82,7 +84,7 @@ func (f *fileCopy) readMaps(ctx context.Context, blocks *wire.BlockRange) (sourc
 
 // copyFile also sets record.IsIncomplete.
 func (r *round) copyFile(ctx context.Context, record *wire.TreeRecord) error {
-	f := &fileCopy{round: r, file: format.FileID(record.Key.File), mayRepeatWrites: r.mayRepeatWrites || record.WasUnlinked}
+	f := &fileCopy{round: r, file: format.FileID(record.Key.File), mayRepeatWrites: r.mayRepeatWrites || record.WasUnlinked, hasChangedInode: true}
 	if shard, count := f.getShard(r.standby), r.standby.Meta().GetCachedCluster().CountShards(); shard > count {
 		return errcode.New(errcode.InvalidArgument, "the file belongs to shard %d, but the standby has %d shards; run 'blindfs cluster resize --shards N' there with the primary's count", shard, count)
 	}
@@ -147,7 +149,9 @@ func (f *fileCopy) visitDifferences(ctx context.Context, visit func(*wire.Import
 		}
 		if first == 0 {
 			// After a divergence, the import also takes the contents out of the standby's trash.
-			if f.state, needsState = source.State, f.mayRepeatWrites || !isSameState(source.State, copied.GetState()); !needsState && f.isUnchanged(ctx) {
+			f.state, needsState = source.State, f.mayRepeatWrites || !isSameState(source.State, copied.GetState())
+			// A time in the inode can be bound to any generation of the source.
+			if needsState = needsState || f.hasChangedInode && copied.State.Generation < f.state.Generation; !needsState && f.isUnchanged(ctx) {
 				return nil
 			}
 		}

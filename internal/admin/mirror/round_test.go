@@ -131,3 +131,17 @@ func TestGenerationsSkipAfterPromotion(t *testing.T) {
 		require.ErrorContains(t, volume.Truncate(ctx, "/file", 3), "is fenced", "the primary learns of the promotion without a mirror")
 	})
 }
+
+// The standby imports each window of a file as a generation of its own, to which an explicit time is then bound.
+func TestFailbackKeepsExplicitTimeOfUnchangedContents(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/file", make([]byte, 3<<20), 0o644))
+		p.switchSites(p.east, p.west)
+		volume := p.openDefault(p.west)
+		require.NoError(t, volume.Chtimes(ctx, "/file", time.Unix(1000, 0), time.Unix(1000, 0)))
+		expected := readTree(t, volume)
+		p.switchSites(p.west, p.east)
+		require.Equal(t, expected, readTree(t, p.openDefault(p.east)))
+	})
+}
