@@ -90,13 +90,13 @@ func newMirrorStatusCommand(app *application) *cobra.Command {
 			}
 			if isJSON {
 				return printJSON(command.OutOrStdout(), map[string]any{
-					"role": role, "site_epoch": site.Epoch, "can_promote": site.HasWholeCatalog(), "incomplete_groups": status.IncompleteGroups, "volumes": described,
+					"role": role, "site_epoch": site.Epoch, "can_promote": site.HasWholeCatalog(), "incomplete_groups": len(status.IncompleteGroups), "volumes": described,
 				})
 			}
-			if err := printInstants(command.OutOrStdout(), described, "no whole copy yet"); err != nil || status.IncompleteGroups == 0 {
+			if err := printInstants(command.OutOrStdout(), described, "no whole copy yet"); err != nil || len(status.IncompleteGroups) == 0 {
 				return err
 			}
-			return errcode.New(errcode.DataMissing, "a promotion may lose files despite these lags: no storage server of the standby is known to have every block of %d placement groups; see 'blindfs status' there", status.IncompleteGroups)
+			return errcode.New(errcode.DataMissing, "a promotion may lose files despite these lags: no storage server of the standby is known to have every block of %d placement groups; see 'blindfs status' there", len(status.IncompleteGroups))
 		},
 	}
 	command.Flags().StringVar(&standbyPath, "standby", "", "the standby's configuration `file` (default: as --config)")

@@ -97,14 +97,35 @@ func TestRemovalOfOversizedFileResumesMirror(t *testing.T) {
 	})
 }
 
-func TestSwitchRefusesStandbyThatHasLostBlocks(t *testing.T) {
+func TestStandbyGetsLostBlocksAgain(t *testing.T) {
+	for name, isSwitch := range map[string]bool{"switch": true, "promotion": false} {
+		t.Run(name, func(t *testing.T) {
+			runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+				expected := p.createEvidence(p.east, "monday")
+				p.mirrorOnce(p.east, p.west)
+				if eraseStorage(p.west); isSwitch {
+					p.switchSites(p.east, p.west)
+				} else {
+					p.startMirror(p.east, p.west, mirror.Options{})
+					time.Sleep(time.Minute)
+					p.promote(p.west)
+				}
+				p.checkBlocks(p.west)
+				require.Equal(t, expected, readSnapshot(t, p.openDefault(p.west), "monday"))
+			})
+		})
+	}
+}
+
+func TestSwitchRefusesStandbyThatLacksBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
-		volume := p.openDefault(p.east)
-		require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte("brief"), 0o644))
+		p.createEvidence(p.east, "monday")
 		p.mirrorOnce(p.east, p.west)
+		eraseStorage(p.east)
 		eraseStorage(p.west)
-		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "every block of 1 placement groups")
-		require.NoError(t, volume.WriteFile(t.Context(), "/not-fenced", nil, 0o644))
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "is known to have every block")
+		require.NoError(t, p.openDefault(p.east).WriteFile(t.Context(), "/not-fenced", nil, 0o644))
 	})
 }
 
@@ -243,5 +264,15 @@ func TestSwitchAtFeatureLevel3(t *testing.T) {
 		require.Equal(t, []string{"monday"}, listSnapshotNames(t, p.openDefault(p.west)))
 		require.Equal(t, expected, readSnapshot(t, p.openDefault(p.west), "monday"))
 		require.ErrorContains(t, p.trySwitch(p.west, p.east, mirror.Options{}), "a failback needs feature level 4")
+	})
+}
+func TestSwitchCopiesBlocksOfDeletedVolume(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		p.createEvidence(p.east, "monday")
+		expected := readSnapshot(t, p.openDefault(p.east), "monday")
+		require.NoError(t, p.dial(p.east).DeleteVolume(t.Context(), simcluster.VolumeName))
+		p.switchSites(p.east, p.west)
+		require.NoError(t, p.dial(p.west).UndeleteVolume(t.Context(), simcluster.VolumeName))
+		require.Equal(t, expected, readSnapshot(t, p.openDefault(p.west), "monday"))
 	})
 }

@@ -98,6 +98,9 @@ func Run(ctx context.Context, primary, standby *client.Client, options Options) 
 	m := newMirror(primary, standby, options)
 	for range periodic.ImmediateTicks(ctx, retryDelay) {
 		err := m.attach(ctx, false)
+		if err == nil {
+			_, err = m.findDifferences(ctx, m.compareSnapshots)
+		}
 		if isPermanent(err) {
 			return err
 		} else if err == nil {
@@ -120,6 +123,7 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.rounds.Wait()
 	defer cancel()
+	m.rounds.Go(func() { m.watchIncompleteGroups(ctx) })
 	for range periodic.ImmediateTicks(ctx, min(pollInterval, m.options.Interval)) {
 		if err := m.pollPrimary(ctx); errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 			m.options.Logger.Warn("a cluster is unavailable", "error", err)

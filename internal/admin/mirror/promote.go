@@ -104,11 +104,14 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 	options.Volumes = nil
 	m := newMirror(primary, standby, options)
 	var fenceTime time.Time
-	var isVerified bool
 	err = retryStep(ctx, func() error {
-		if site, err := m.findBegunSwitch(ctx); site != nil || err != nil {
-			m.site, fenceTime = site, cmp.Or(fenceTime, time.Now())
+		primarySite, standbySite, err := m.getSites(ctx)
+		if err != nil {
 			return err
+		}
+		if hasBegunPromotion(primarySite, standbySite) {
+			m.site, fenceTime = standbySite, cmp.Or(fenceTime, time.Now())
+			return nil
 		}
 		if err := m.attach(ctx, true); err != nil {
 			return err
@@ -116,11 +119,10 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		if _, err := m.catchUp(ctx); err != nil {
 			return err
 		}
-		if !isVerified {
+		if primarySite.Role != wire.Site_FENCED { // Otherwise an earlier attempt has, and no cluster serves.
 			if err := m.verifyStandby(ctx); err != nil {
 				return err
 			}
-			isVerified = true
 		}
 		// The second pass copies only what has changed during the first.
 		for range 2 {
@@ -131,7 +133,7 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		if fenceTime.IsZero() {
 			fenceTime = time.Now()
 		}
-		_, err := changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
+		_, err = changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
 		for behindCount := 1; err == nil && behindCount > 0; {
 			behindCount, err = m.catchUp(ctx)
 		}
@@ -152,23 +154,12 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 	return downtime, nil
 }
 
-// findBegunSwitch returns the site of the standby if an earlier switch from the primary has begun or finished its promotion, and otherwise nil.
-func (m *mirror) findBegunSwitch(ctx context.Context) (*wire.Site, error) {
-	primary, err := GetSite(ctx, m.primary)
-	if err != nil {
-		return nil, fmt.Errorf("primary: %w", err)
-	}
-	standby, err := GetSite(ctx, m.standby)
-	if err != nil {
-		return nil, fmt.Errorf("standby: %w", err)
-	}
+// hasBegunPromotion reports whether an earlier switch from primary has begun or finished the promotion of standby.
+func hasBegunPromotion(primary, standby *wire.Site) bool {
 	epoch := primary.Epoch
 	if primary.IsPlanned { // It has not learned of the promotion.
 		epoch++
 	}
 	isPromoted := standby.Role == wire.Site_PROMOTING || standby.Role == wire.Site_PRIMARY
-	if primary.Role != wire.Site_FENCED || !isPromoted || !standby.IsPlanned || standby.PeerId != primary.ClusterId || standby.Epoch != epoch {
-		return nil, nil
-	}
-	return standby, nil
+	return primary.Role == wire.Site_FENCED && isPromoted && standby.IsPlanned && standby.PeerId == primary.ClusterId && standby.Epoch == epoch
 }

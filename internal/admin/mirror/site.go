@@ -138,15 +138,21 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 	return standby, nil
 }
 
-// attach makes this mirror the owner of the standby, and loads the state of each volume.
-func (m *mirror) attach(ctx context.Context, takesOver bool) error {
-	primary, err := GetSite(ctx, m.primary)
-	if err != nil {
-		return fmt.Errorf("primary: %w", err)
+func (m *mirror) getSites(ctx context.Context) (primary, standby *wire.Site, err error) {
+	if primary, err = GetSite(ctx, m.primary); err != nil {
+		return nil, nil, fmt.Errorf("primary: %w", err)
 	}
-	standby, err := GetSite(ctx, m.standby)
+	if standby, err = GetSite(ctx, m.standby); err != nil {
+		return nil, nil, fmt.Errorf("standby: %w", err)
+	}
+	return primary, standby, nil
+}
+
+// attach makes this mirror the owner of the standby, loads the state of each volume, and copies the catalog.
+func (m *mirror) attach(ctx context.Context, takesOver bool) error {
+	primary, standby, err := m.getSites(ctx)
 	if err != nil {
-		return fmt.Errorf("standby: %w", err)
+		return err
 	}
 	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
 		return err

@@ -33,42 +33,15 @@ var errDifferent = errors.New("the standby's copy differs")
 
 // verifyStandby follows catchUp. It fails if the standby lacks anything that the primary had at the checkpoints, unless the options allow that.
 func (m *mirror) verifyStandby(ctx context.Context) error {
-	// The standby is listed first, so a snapshot that is deleted meanwhile is no difference.
-	copies, err := listVolumes(ctx, m.standby, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
-	sources, sourcesErr := listVolumes(ctx, m.primary, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
-	if err := cmp.Or(err, sourcesErr); err != nil {
-		return err
-	}
-	var mutex sync.Mutex
-	var differences []string
-	sourcesByID := indexByID(sources)
-	err = session.RunWithConcurrency(ctx, volumeConcurrency, copies, func(ctx context.Context, copied *wire.MirroredVolume) error {
-		source := sourcesByID[copied.Id]
-		if source == nil || copied.Checkpoint == nil || chain.IsGroupName(copied.Name) {
-			return nil // It was purged or created since catchUp.
-		}
-		found, err := m.compareVolume(ctx, source, copied)
-		if err != nil {
-			return fmt.Errorf("compare volume %q: %w", source.Name, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, difference := range found {
-			differences = append(differences, fmt.Sprintf("volume %q: %s", source.Name, difference))
-		}
-		return nil
-	})
+	differences, err := m.findDifferences(ctx, m.compareSnapshots, m.compareFiles)
 	if err != nil {
 		return err
 	}
-	slices.Sort(differences)
-	if count, err := m.countIncompleteGroups(ctx); err != nil {
+	if count, err := m.completeGroups(ctx); err != nil {
 		return err
 	} else if count > 0 {
+		m.options.Logger.Warn("the standby may lack blocks", "placement_group_count", count)
 		differences = append(differences, fmt.Sprintf("no storage server of the standby is known to have every block of %d placement groups", count))
-	}
-	for _, difference := range differences {
-		m.options.Logger.Warn("the clusters differ", "difference", difference)
 	}
 	if len(differences) == 0 || m.options.AllowsDifferences {
 		return nil
@@ -78,23 +51,71 @@ func (m *mirror) verifyStandby(ctx context.Context) error {
 		len(differences), strings.Join(differences[:min(len(differences), maxNamedDifferences)], "; "))
 }
 
-// countIncompleteGroups returns the standby's wire.ClusterStatus.IncompleteGroups, as soon as that is 0 or else after reconciliationTimeout.
-func (m *mirror) countIncompleteGroups(ctx context.Context) (uint32, error) {
+// comparison describes how the standby's copy of a volume, which has a checkpoint, differs from its source.
+type comparison func(ctx context.Context, source, copied *wire.MirroredVolume) (differences []string, err error)
+
+// findDifferences logs and returns the results of comparisons for every volume. No round may be running.
+func (m *mirror) findDifferences(ctx context.Context, comparisons ...comparison) (differences []string, err error) {
+	// The standby is listed first, so a snapshot that is deleted meanwhile is no difference.
+	copies, err := listVolumes(ctx, m.standby, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
+	sources, sourcesErr := listVolumes(ctx, m.primary, &wire.ListMirroredVolumesRequest{IncludesSnapshots: m.hasFeatureLevel4()})
+	if err := cmp.Or(err, sourcesErr); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	sourcesByID := indexByID(sources)
+	err = session.RunWithConcurrency(ctx, volumeConcurrency, copies, func(ctx context.Context, copied *wire.MirroredVolume) error {
+		source := sourcesByID[copied.Id]
+		if source == nil || copied.Checkpoint == nil || chain.IsGroupName(copied.Name) {
+			return nil // It is purged, or awaits its first round.
+		}
+		for _, compare := range comparisons {
+			found, err := compare(ctx, source, copied)
+			if err != nil {
+				return fmt.Errorf("compare volume %q: %w", source.Name, err)
+			}
+			for _, difference := range found {
+				m.options.Logger.Warn("the clusters differ", "volume", source.Name, "difference", difference)
+				mutex.Lock()
+				differences = append(differences, fmt.Sprintf("volume %q: %s", source.Name, difference))
+				mutex.Unlock()
+			}
+		}
+		return nil
+	})
+	slices.Sort(differences)
+	return differences, err
+}
+
+// completeGroups returns the number of the standby's placement groups that stay incomplete after a refill.
+func (m *mirror) completeGroups(ctx context.Context) (incompleteCount int, err error) {
+	groups, err := m.waitForCompleteGroups(ctx)
+	if err == nil && len(groups) > 0 {
+		if err := m.refillGroups(ctx, groups); err != nil {
+			m.options.Logger.Warn("the search for blocks that the standby has lost failed", "error", err)
+		}
+		groups, err = m.waitForCompleteGroups(ctx)
+	}
+	return len(groups), err
+}
+
+// waitForCompleteGroups returns the groups that are still incomplete after reconciliationTimeout.
+func (m *mirror) waitForCompleteGroups(ctx context.Context) ([]uint32, error) {
 	for deadline := time.Now().Add(reconciliationTimeout); ; {
-		status, err := session.CallCluster(ctx, m.standby.Client, wire.GetStatus, &wire.Empty{})
-		if err != nil || status.IncompleteGroups == 0 || time.Now().After(deadline) {
-			return status.GetIncompleteGroups(), err
+		groups, err := m.listIncompleteGroups(ctx)
+		if err != nil || len(groups) == 0 || time.Now().After(deadline) {
+			return groups, err
 		}
 		if err := periodic.Sleep(ctx, garbagePollInterval); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 }
 
-// compareVolume describes each snapshot that the standby will never have, and the first file that differs.
-func (m *mirror) compareVolume(ctx context.Context, source, copied *wire.MirroredVolume) (differences []string, err error) {
+// compareSnapshots is the comparison that describes each snapshot that no round can copy any more.
+func (m *mirror) compareSnapshots(ctx context.Context, source, copied *wire.MirroredVolume) (differences []string, err error) {
 	for _, info := range source.Snapshots {
-		if info.Name == "" || info.Id > copied.Checkpoint.Id {
+		if info.Name == "" || info.Id > max(copied.Checkpoint.Id, m.site.SnapshotFloor) {
 			continue // It is local, or awaits its round.
 		}
 		isCopied := slices.ContainsFunc(copied.Snapshots, func(other *wire.SnapshotInfo) bool { return other.Id == info.Id })
@@ -107,8 +128,13 @@ func (m *mirror) compareVolume(ctx context.Context, source, copied *wire.Mirrore
 			differences = append(differences, fmt.Sprintf("only the primary has snapshot %q", info.Name))
 		}
 	}
+	return differences, nil
+}
+
+// compareFiles is the comparison that describes the first inode or file that differs. The primary must retain the standby's checkpoint.
+func (m *mirror) compareFiles(ctx context.Context, source, copied *wire.MirroredVolume) ([]string, error) {
 	r := &round{source: m.primary, standby: m.standby, limits: m.limits, snapshot: copied.Checkpoint.Id, target: &wire.ImportTarget{Volume: source.Id}}
-	err = r.visitBatches(ctx, m.primary, r.snapshot, func(ctx context.Context, keys []*wire.ChangedKey) error {
+	err := r.visitBatches(ctx, m.primary, r.snapshot, func(ctx context.Context, keys []*wire.ChangedKey) error {
 		return r.compareBatch(ctx, keys, r.compareFile)
 	})
 	if err == nil { // This finds the keys that only the standby has.
@@ -117,9 +143,9 @@ func (m *mirror) compareVolume(ctx context.Context, source, copied *wire.Mirrore
 		})
 	}
 	if errors.Is(err, errDifferent) {
-		return append(differences, err.Error()), nil
+		return []string{err.Error()}, nil
 	}
-	return differences, err
+	return nil, err
 }
 
 // compareBatch fails with errDifferent unless the standby's live volume has the records of keys as the round's snapshot has them.

@@ -667,7 +667,7 @@ type ClusterStatus struct {
 	DefaultIntervalSeconds uint32 `protobuf:"varint,110,opt,name=default_interval_seconds,json=defaultIntervalSeconds,proto3" json:"default_interval_seconds,omitempty"`
 	DefaultKeepCount       uint32 `protobuf:"varint,111,opt,name=default_keep_count,json=defaultKeepCount,proto3" json:"default_keep_count,omitempty"`
 	// The placement groups of which no server is known to have every referenced block.
-	IncompleteGroups uint32 `protobuf:"varint,140,opt,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
+	IncompleteGroups []uint32 `protobuf:"varint,140,rep,packed,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -807,11 +807,11 @@ func (x *ClusterStatus) GetDefaultKeepCount() uint32 {
 	return 0
 }
 
-func (x *ClusterStatus) GetIncompleteGroups() uint32 {
+func (x *ClusterStatus) GetIncompleteGroups() []uint32 {
 	if x != nil {
 		return x.IncompleteGroups
 	}
-	return 0
+	return nil
 }
 
 type NodeStatus struct {
@@ -1412,7 +1412,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fsnapshot_blocks\x18\x1f \x01(\x04R\x0esnapshotBlocks\x128\n" +
 	"\x18default_interval_seconds\x18n \x01(\rR\x16defaultIntervalSeconds\x12,\n" +
 	"\x12default_keep_count\x18o \x01(\rR\x10defaultKeepCount\x12,\n" +
-	"\x11incomplete_groups\x18\x8c\x01 \x01(\rR\x10incompleteGroups\"\x8b\x04\n" +
+	"\x11incomplete_groups\x18\x8c\x01 \x03(\rR\x10incompleteGroups\"\x8b\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

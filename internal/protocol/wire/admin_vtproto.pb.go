@@ -615,12 +615,27 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IncompleteGroups != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncompleteGroups))
+	if len(m.IncompleteGroups) > 0 {
+		var pksize2 int
+		for _, num := range m.IncompleteGroups {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.IncompleteGroups {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x8
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xe2
 	}
 	if m.DefaultKeepCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultKeepCount))
@@ -1520,8 +1535,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.DefaultKeepCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultKeepCount))
 	}
-	if m.IncompleteGroups != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncompleteGroups))
+	if len(m.IncompleteGroups) > 0 {
+		l = 0
+		for _, e := range m.IncompleteGroups {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3533,23 +3552,80 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteGroups", wireType)
-			}
-			m.IncompleteGroups = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.IncompleteGroups = append(m.IncompleteGroups, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IncompleteGroups |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.IncompleteGroups) == 0 {
+					m.IncompleteGroups = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IncompleteGroups = append(m.IncompleteGroups, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteGroups", wireType)
 			}
 		default:
 			iNdEx = preIndex

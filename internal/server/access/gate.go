@@ -250,7 +250,7 @@ func (g *Gate) checkRequirement(caller rpc.Peer, r Requirement, answer *wire.Rea
 			return false, nil
 		}
 		if r.IsPut && role == wire.Site_STANDBY && !caller.IsMember { // The mirror puts blocks of any key epoch.
-			r = Requirement{Scope: ScopeCluster, Session: r.Session, AllowsEndedSession: true}
+			r = Requirement{Scope: ScopeCluster, Session: r.Session, AllowsEndedSession: true, AllowsDeletedVolume: true}
 		}
 		if err := checkSiteRole(role, caller, r); err != nil {
 			return true, err

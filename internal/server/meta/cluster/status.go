@@ -203,7 +203,7 @@ func summarizeGroups(status *wire.ClusterStatus, placementMap *wire.PlacementMap
 			isComplete = isComplete || state.GetReconciled() && state.MissingCount == 0 && reports[server].Problem == ""
 		}
 		if !isComplete {
-			status.IncompleteGroups++
+			status.IncompleteGroups = append(status.IncompleteGroups, uint32(index))
 		}
 		if !isReported {
 			fragmentCount = 1 // The count is unknown, and 0 would claim that nothing is at risk.
