@@ -39,7 +39,7 @@ func TestRandomHistories(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			options := mirror.Options{BackupDirectory: t.TempDir()}
-			runSmallPair(t, simcluster.Options{Seed: seed}, func(t *testing.T, p *pair) {
+			runSmallPair(t, simcluster.Options{Seed: seed}, func(_ *testing.T, p *pair) {
 				p.isFailback = true
 				h := &history{
 					pair: p, workload: newWorkload(nil, seed), options: options, primary: p.east, standby: p.west,
