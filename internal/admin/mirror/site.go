@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,6 +112,8 @@ func describePeer(ctx context.Context, c *client.Client, site *wire.Site) (*wire
 	return peer, err
 }
 
+var errRivals error = errcode.New(errcode.InvalidArgument, "both clusters were promoted, so both are fenced; run 'blindfs mirror promote --fenced' in the one with the newer changes, and fail back")
+
 // checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
 func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*wire.Site, error) {
 	isPaired := standby.PeerId == primary.ClusterId
@@ -119,6 +122,12 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 		return nil, errcode.New(errcode.InvalidArgument, "both configurations are of the same cluster")
 	case primary.Role == wire.Site_STANDBY || primary.Role == wire.Site_PROMOTING:
 		return nil, errcode.New(errcode.InvalidArgument, "the cluster to mirror is a standby, expected the primary's configuration")
+	case isPaired && primary.IsRivalOf(standby):
+		_, primaryErr := fenceSite(ctx, m.primary, primary.GetFencingEpoch(standby))
+		_, standbyErr := fenceSite(ctx, m.standby, standby.GetFencingEpoch(primary))
+		return nil, cmp.Or(primaryErr, standbyErr, errRivals)
+	case isPaired && primary.Role == wire.Site_FENCED && standby.Role == wire.Site_FENCED && primary.Epoch == standby.Epoch:
+		return nil, errRivals
 	case isPaired && standby.Epoch > primary.Epoch || primary.Role == wire.Site_FENCED && !primary.IsPlanned:
 		if isPaired {
 			if _, err := fenceSite(ctx, m.primary, standby.Epoch); err != nil {

@@ -107,11 +107,15 @@ type Site struct {
 	IsScanning bool `protobuf:"varint,42,opt,name=is_scanning,json=isScanning,proto3" json:"is_scanning,omitempty"`
 	// With is_staging: the tables and the files are still those that this cluster had as a primary.
 	HasOwnCatalog bool `protobuf:"varint,43,opt,name=has_own_catalog,json=hasOwnCatalog,proto3" json:"has_own_catalog,omitempty"`
+	// From feature level 4 on: the epoch that this cluster left out when it returned from a planned fence, in case its standby starts it.
+	SkippedEpoch uint32 `protobuf:"varint,60,opt,name=skipped_epoch,json=skippedEpoch,proto3" json:"skipped_epoch,omitempty"`
 	// The remaining fields are only in a response.
-	ClusterId      uint64 `protobuf:"fixed64,20,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	RecoveryNumber uint32 `protobuf:"varint,21,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	VolumeCount    uint64 `protobuf:"varint,22,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
-	TimeNs         int64  `protobuf:"varint,23,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// The cluster's metadata servers.
+	Addresses      []string `protobuf:"bytes,61,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	ClusterId      uint64   `protobuf:"fixed64,20,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RecoveryNumber uint32   `protobuf:"varint,21,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	VolumeCount    uint64   `protobuf:"varint,22,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	TimeNs         int64    `protobuf:"varint,23,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The cluster has had a volume or a snapshot.
 	IsUsed        bool `protobuf:"varint,44,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -260,6 +264,20 @@ func (x *Site) GetHasOwnCatalog() bool {
 	return false
 }
 
+func (x *Site) GetSkippedEpoch() uint32 {
+	if x != nil {
+		return x.SkippedEpoch
+	}
+	return 0
+}
+
+func (x *Site) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 func (x *Site) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
@@ -296,7 +314,9 @@ func (x *Site) GetIsUsed() bool {
 }
 
 type GetSiteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a metadata server of the other cluster: its role, epochs and addresses. The callee asks back if they are news to it.
+	Caller        *Site `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +349,13 @@ func (x *GetSiteRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetSiteRequest.ProtoReflect.Descriptor instead.
 func (*GetSiteRequest) Descriptor() ([]byte, []int) {
 	return file_mirror_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetSiteRequest) GetCaller() *Site {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // CatalogCursor is a standby's progress in the primary's catalog: the cluster group's tables of volumes, keyrings, people
@@ -994,6 +1021,7 @@ type SiteCommand struct {
 	//	*SiteCommand_ReportProgress
 	//	*SiteCommand_BeginPromotion
 	//	*SiteCommand_FinishPromotion
+	//	*SiteCommand_LearnAddresses
 	//	*SiteCommand_StageDeletions
 	Command isSiteCommand_Command `protobuf_oneof:"command"`
 	Session uint64                `protobuf:"varint,20,opt,name=session,proto3" json:"session,omitempty"`
@@ -1181,6 +1209,15 @@ func (x *SiteCommand) GetFinishPromotion() uint32 {
 	return 0
 }
 
+func (x *SiteCommand) GetLearnAddresses() *SiteCommand_Peer {
+	if x != nil {
+		if x, ok := x.Command.(*SiteCommand_LearnAddresses); ok {
+			return x.LearnAddresses
+		}
+	}
+	return nil
+}
+
 func (x *SiteCommand) GetStageDeletions() *LoggedDeletions {
 	if x != nil {
 		if x, ok := x.Command.(*SiteCommand_StageDeletions); ok {
@@ -1301,6 +1338,11 @@ type SiteCommand_FinishPromotion struct {
 	FinishPromotion uint32 `protobuf:"varint,15,opt,name=finish_promotion,json=finishPromotion,proto3,oneof"`
 }
 
+type SiteCommand_LearnAddresses struct {
+	// Stores the addresses of the other cluster, in any role. It needs feature level 4.
+	LearnAddresses *SiteCommand_Peer `protobuf:"bytes,60,opt,name=learn_addresses,json=learnAddresses,proto3,oneof"`
+}
+
 type SiteCommand_StageDeletions struct {
 	// For the owner of a standby, before a scan. It needs feature level 4.
 	StageDeletions *LoggedDeletions `protobuf:"bytes,40,opt,name=stage_deletions,json=stageDeletions,proto3,oneof"`
@@ -1335,6 +1377,8 @@ func (*SiteCommand_ReportProgress) isSiteCommand_Command() {}
 func (*SiteCommand_BeginPromotion) isSiteCommand_Command() {}
 
 func (*SiteCommand_FinishPromotion) isSiteCommand_Command() {}
+
+func (*SiteCommand_LearnAddresses) isSiteCommand_Command() {}
 
 func (*SiteCommand_StageDeletions) isSiteCommand_Command() {}
 
@@ -2277,7 +2321,7 @@ var File_mirror_proto protoreflect.FileDescriptor
 const file_mirror_proto_rawDesc = "" +
 	"\n" +
 	"\fmirror.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\xd4\x06\n" +
+	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\x97\a\n" +
 	"\x04Site\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.blindfs.Site.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -2298,7 +2342,9 @@ const file_mirror_proto_rawDesc = "" +
 	"is_staging\x18) \x01(\bR\tisStaging\x12\x1f\n" +
 	"\vis_scanning\x18* \x01(\bR\n" +
 	"isScanning\x12&\n" +
-	"\x0fhas_own_catalog\x18+ \x01(\bR\rhasOwnCatalog\x12\x1d\n" +
+	"\x0fhas_own_catalog\x18+ \x01(\bR\rhasOwnCatalog\x12#\n" +
+	"\rskipped_epoch\x18< \x01(\rR\fskippedEpoch\x12\x1c\n" +
+	"\taddresses\x18= \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x14 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0frecovery_number\x18\x15 \x01(\rR\x0erecoveryNumber\x12!\n" +
@@ -2310,8 +2356,9 @@ const file_mirror_proto_rawDesc = "" +
 	"\aSTANDBY\x10\x01\x12\r\n" +
 	"\tPROMOTING\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"\x10\n" +
-	"\x0eGetSiteRequest\"w\n" +
+	"\x06FENCED\x10\x03\"7\n" +
+	"\x0eGetSiteRequest\x12%\n" +
+	"\x06caller\x18\x01 \x01(\v2\r.blindfs.SiteR\x06caller\"w\n" +
 	"\rCatalogCursor\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\bscan_key\x18\x02 \x01(\fR\ascanKey\x12/\n" +
@@ -2370,7 +2417,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12-\n" +
 	"\x12includes_snapshots\x18( \x01(\bR\x11includesSnapshots\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xbc\f\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x82\r\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2389,7 +2436,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\fcommit_round\x18\f \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\vcommitRound\x12B\n" +
 	"\x0freport_progress\x18\r \x01(\v2\x17.blindfs.MirrorProgressH\x00R\x0ereportProgress\x12)\n" +
 	"\x0fbegin_promotion\x18\x0e \x01(\bH\x00R\x0ebeginPromotion\x12+\n" +
-	"\x10finish_promotion\x18\x0f \x01(\rH\x00R\x0ffinishPromotion\x12C\n" +
+	"\x10finish_promotion\x18\x0f \x01(\rH\x00R\x0ffinishPromotion\x12D\n" +
+	"\x0flearn_addresses\x18< \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\x0elearnAddresses\x12C\n" +
 	"\x0fstage_deletions\x18( \x01(\v2\x18.blindfs.LoggedDeletionsH\x00R\x0estageDeletions\x12\x18\n" +
 	"\asession\x18\x14 \x01(\x04R\asession\x12!\n" +
 	"\fdevice_proof\x18\x15 \x01(\fR\vdeviceProof\x12)\n" +
@@ -2523,49 +2571,51 @@ var file_mirror_proto_goTypes = []any{
 var file_mirror_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Site.role:type_name -> blindfs.Site.Role
 	3,  // 1: blindfs.Site.catalog:type_name -> blindfs.CatalogCursor
-	3,  // 2: blindfs.ReadCatalogRequest.cursor:type_name -> blindfs.CatalogCursor
-	3,  // 3: blindfs.CatalogPage.from:type_name -> blindfs.CatalogCursor
-	3,  // 4: blindfs.CatalogPage.to:type_name -> blindfs.CatalogCursor
-	4,  // 5: blindfs.CatalogPage.records:type_name -> blindfs.CatalogRecord
-	8,  // 6: blindfs.CatalogPage.volumes:type_name -> blindfs.MirroredVolume
-	6,  // 7: blindfs.CatalogPage.deletions:type_name -> blindfs.LoggedDeletions
-	26, // 8: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
-	26, // 9: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
-	26, // 10: blindfs.MirroredVolume.snapshots:type_name -> blindfs.SnapshotInfo
-	23, // 11: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
-	8,  // 12: blindfs.ListMirroredVolumesResponse.volumes:type_name -> blindfs.MirroredVolume
-	24, // 13: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
-	25, // 14: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
-	25, // 15: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
-	25, // 16: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
-	24, // 17: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
-	7,  // 18: blindfs.SiteCommand.apply_catalog:type_name -> blindfs.CatalogPage
-	25, // 19: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
-	25, // 20: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
-	9,  // 21: blindfs.SiteCommand.report_progress:type_name -> blindfs.MirrorProgress
-	6,  // 22: blindfs.SiteCommand.stage_deletions:type_name -> blindfs.LoggedDeletions
-	1,  // 23: blindfs.SiteResponse.site:type_name -> blindfs.Site
-	8,  // 24: blindfs.SiteResponse.volume:type_name -> blindfs.MirroredVolume
-	27, // 25: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
-	28, // 26: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
-	29, // 27: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
-	30, // 28: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
-	28, // 29: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
-	16, // 30: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
-	19, // 31: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
-	16, // 32: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
-	19, // 33: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
-	31, // 34: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
-	32, // 35: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
-	33, // 36: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
-	33, // 37: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
-	34, // 38: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
-	26, // 39: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	1,  // 2: blindfs.GetSiteRequest.caller:type_name -> blindfs.Site
+	3,  // 3: blindfs.ReadCatalogRequest.cursor:type_name -> blindfs.CatalogCursor
+	3,  // 4: blindfs.CatalogPage.from:type_name -> blindfs.CatalogCursor
+	3,  // 5: blindfs.CatalogPage.to:type_name -> blindfs.CatalogCursor
+	4,  // 6: blindfs.CatalogPage.records:type_name -> blindfs.CatalogRecord
+	8,  // 7: blindfs.CatalogPage.volumes:type_name -> blindfs.MirroredVolume
+	6,  // 8: blindfs.CatalogPage.deletions:type_name -> blindfs.LoggedDeletions
+	26, // 9: blindfs.MirroredVolume.checkpoint:type_name -> blindfs.SnapshotInfo
+	26, // 10: blindfs.MirroredVolume.pending:type_name -> blindfs.SnapshotInfo
+	26, // 11: blindfs.MirroredVolume.snapshots:type_name -> blindfs.SnapshotInfo
+	23, // 12: blindfs.MirrorProgress.exceptions:type_name -> blindfs.MirrorProgress.Exception
+	8,  // 13: blindfs.ListMirroredVolumesResponse.volumes:type_name -> blindfs.MirroredVolume
+	24, // 14: blindfs.SiteCommand.attach_standby:type_name -> blindfs.SiteCommand.Peer
+	25, // 15: blindfs.SiteCommand.prepare_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 16: blindfs.SiteCommand.acknowledge_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 17: blindfs.SiteCommand.keep_changes:type_name -> blindfs.SiteCommand.Volume
+	24, // 18: blindfs.SiteCommand.follow:type_name -> blindfs.SiteCommand.Peer
+	7,  // 19: blindfs.SiteCommand.apply_catalog:type_name -> blindfs.CatalogPage
+	25, // 20: blindfs.SiteCommand.begin_round:type_name -> blindfs.SiteCommand.Volume
+	25, // 21: blindfs.SiteCommand.commit_round:type_name -> blindfs.SiteCommand.Volume
+	9,  // 22: blindfs.SiteCommand.report_progress:type_name -> blindfs.MirrorProgress
+	24, // 23: blindfs.SiteCommand.learn_addresses:type_name -> blindfs.SiteCommand.Peer
+	6,  // 24: blindfs.SiteCommand.stage_deletions:type_name -> blindfs.LoggedDeletions
+	1,  // 25: blindfs.SiteResponse.site:type_name -> blindfs.Site
+	8,  // 26: blindfs.SiteResponse.volume:type_name -> blindfs.MirroredVolume
+	27, // 27: blindfs.ListChangedVolumesResponse.snapshots:type_name -> blindfs.SnapshotReference
+	28, // 28: blindfs.TreeRecord.key:type_name -> blindfs.ChangedKey
+	29, // 29: blindfs.TreeRecord.inode:type_name -> blindfs.Inode
+	30, // 30: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
+	28, // 31: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
+	16, // 32: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
+	19, // 33: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
+	16, // 34: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
+	19, // 35: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
+	31, // 36: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
+	32, // 37: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
+	33, // 38: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
+	33, // 39: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
+	34, // 40: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
+	26, // 41: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_mirror_proto_init() }
@@ -2593,6 +2643,7 @@ func file_mirror_proto_init() {
 		(*SiteCommand_ReportProgress)(nil),
 		(*SiteCommand_BeginPromotion)(nil),
 		(*SiteCommand_FinishPromotion)(nil),
+		(*SiteCommand_LearnAddresses)(nil),
 		(*SiteCommand_StageDeletions)(nil),
 	}
 	type x struct{}

@@ -46,6 +46,24 @@ func (s *Site) GetNextEpoch() uint32 {
 	return s.Epoch + 1
 }
 
+// IsRivalOf reports whether one of two paired clusters is a primary in the epoch that the other has skipped. Their epochs then
+// do not tell which was promoted last.
+func (s *Site) IsRivalOf(peer *Site) bool {
+	hasSkipped := func(later, earlier *Site) bool {
+		return later.SkippedEpoch != 0 && later.Epoch == later.SkippedEpoch+1 && earlier.Epoch == later.SkippedEpoch && earlier.Role == Site_PRIMARY
+	}
+	return hasSkipped(s, peer) || hasSkipped(peer, s)
+}
+
+// GetFencingEpoch returns the epoch that a cluster learns from peer, which fences it if that exceeds its own. Rivals both learn
+// one that neither has, so that an operator chooses between them.
+func (s *Site) GetFencingEpoch(peer *Site) uint32 {
+	if s.IsRivalOf(peer) {
+		return max(s.Epoch, peer.Epoch) + 1
+	}
+	return peer.Epoch
+}
+
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*GetSiteRequest) EstimateResponseMemory() int64 { return viewMemory }
 

@@ -136,7 +136,7 @@ func Start(config Config) (*Server, error) {
 		addresses = append(addresses, member.Address)
 	}
 	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
-	s.peerSite.pool = rpc.NewPool(config.Network)
+	s.peerSite.pool, s.peerSite.reports = rpc.NewPool(config.Network), make(chan *wire.Site, 1)
 	s.registerServices()
 
 	var ctx context.Context
@@ -254,6 +254,7 @@ func (s *Server) registerServices() {
 		CountTrashBlocks:          s.countTrashBlocks,
 		CountSnapshotBlocks:       s.countSnapshotBlocks,
 		ListRevokedAdministrators: s.gate.ListRevokedAdministrators,
+		ObservePeerSite:           s.observePeerSite,
 		RecordMetaName:            s.recordMetaName,
 		WallClock:                 config.WallClock,
 		Options:                   config.Cluster,

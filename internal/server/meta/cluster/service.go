@@ -96,6 +96,8 @@ type Config struct {
 	RecordMetaName func(ctx context.Context, name string) error
 	// ListRevokedAdministrators, unless it is nil, returns the certificate names that this server's gate refuses.
 	ListRevokedAdministrators func() []string
+	// ObservePeerSite, unless it is nil, gets what a metadata server of another cluster says of that cluster. It must not block.
+	ObservePeerSite func(reported *wire.Site)
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options

@@ -80,10 +80,13 @@ func checkSource(site *wire.Site) error {
 
 func applySiteCommand(tx *auditWriter, command *wire.SiteCommand) error {
 	site := GetSite(tx)
-	previousRole := site.Role
+	previousRole, previousEpoch := site.Role, site.Epoch
 	site.FeatureLevel = max(site.FeatureLevel, command.FeatureLevel)
 	if err := changeSite(tx, site, command); err != nil {
 		return err
+	}
+	if site.FeatureLevel >= format.FeatureLevel4 && previousRole == wire.Site_FENCED && site.Role == wire.Site_PRIMARY && site.Epoch == previousEpoch+2 {
+		site.SkippedEpoch = previousEpoch + 1
 	}
 	tx.Set([]byte{prefixSite}, wire.MustMarshal(site))
 	if site.Role != previousRole {
@@ -116,6 +119,11 @@ func changeSite(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) err
 		if command.LearnEpoch > site.Epoch && command.LearnEpoch < format.MaxSiteEpoch && checkSource(site) == nil {
 			site.Role, site.Epoch, site.IsPlanned = wire.Site_FENCED, command.LearnEpoch, false
 		}
+	case *wire.SiteCommand_LearnAddresses:
+		if err := validatePeer(command.LearnAddresses); err != nil || command.LearnAddresses.Id != site.PeerId {
+			return err
+		}
+		site.PeerAddresses = command.LearnAddresses.Addresses
 	case *wire.SiteCommand_KeepChanges:
 		return keepChanges(tx, site, command.KeepChanges)
 	case *wire.SiteCommand_Follow:
@@ -243,10 +251,14 @@ func (s *service) describeSite(reader kv.Reader) *wire.Site {
 	site := GetSite(reader)
 	site.ClusterId, site.RecoveryNumber, site.VolumeCount = s.node.GetClusterID(), getRecoveryNumber(reader), volumeCount.get(reader)
 	site.TimeNs, site.IsUsed = s.config.WallClock().UnixNano(), isUsed(reader)
+	site.Addresses = s.config.Router.DescribeServers().MetaAddresses
 	return site
 }
 
-func (s *service) handleGetSite(ctx context.Context, _ rpc.Peer, _ *wire.GetSiteRequest) (site *wire.Site, err error) {
+func (s *service) handleGetSite(ctx context.Context, peer rpc.Peer, request *wire.GetSiteRequest) (site *wire.Site, err error) {
+	if peer.Role == rpc.RoleMeta && request.Caller != nil && s.config.ObservePeerSite != nil {
+		s.config.ObservePeerSite(request.Caller)
+	}
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
 		site = s.describeSite(reader)
 		return nil
@@ -259,8 +271,8 @@ func (s *service) handleChangeSite(ctx context.Context, peer rpc.Peer, command *
 		if err := s.config.Router.CheckCaller(peer); err != nil {
 			return nil, err
 		}
-		if command.GetLearnEpoch() == 0 {
-			return nil, errcode.New(errcode.PermissionDenied, "a metadata server may only report a site epoch")
+		if command.GetLearnEpoch() == 0 && command.GetLearnAddresses() == nil {
+			return nil, errcode.New(errcode.PermissionDenied, "a metadata server may only report the epoch and addresses of the other site")
 		}
 	}
 	if err := s.requireLevelEverywhere(ctx); err != nil {
@@ -289,8 +301,8 @@ func (s *service) handleChangeSite(ctx context.Context, peer rpc.Peer, command *
 func (s *service) prepareSiteCommand(ctx context.Context, peer rpc.Peer, command *wire.SiteCommand) error {
 	if command.FeatureLevel = 0; s.features.HasLevel(format.FeatureLevel4) {
 		command.FeatureLevel = format.FeatureLevel4
-	} else if command.GetStageDeletions() != nil {
-		return errcode.New(errcode.UnsupportedVersion, "stage_deletions needs feature level %d; upgrade every metadata server", format.FeatureLevel4)
+	} else if command.GetStageDeletions() != nil || command.GetLearnAddresses() != nil {
+		return errcode.New(errcode.UnsupportedVersion, "stage_deletions and learn_addresses need feature level %d; upgrade every metadata server", format.FeatureLevel4)
 	} else if page := command.GetApplyCatalog(); page != nil {
 		page.Deletions = nil
 	}

@@ -1,0 +1,101 @@
+package mirror_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// replaceMetaServers moves c to new metadata servers, with other addresses.
+func (p *pair) replaceMetaServers(c *simcluster.Cluster) {
+	t, ctx, operator, oldNodes := p.t, p.t.Context(), p.dialOperator(c).Client, c.Meta
+	_, err := session.CallCluster(ctx, operator, wire.ResizeMetadata, &wire.ResizeMetadataRequest{ReplicaCount: 3})
+	require.NoError(t, err)
+	for range oldNodes {
+		added := c.AddMeta()
+		_, err := session.CallCluster(ctx, operator, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()})
+		require.NoError(t, err)
+	}
+	time.Sleep(time.Minute) // Running nodes learn the addresses.
+	operator = p.dialOperator(c).Client
+	for _, node := range oldNodes {
+		_, err := session.CallCluster(ctx, operator, wire.DrainServer, &wire.DrainServerRequest{Name: node.Name})
+		require.NoError(t, err)
+		p.waitUntil("the server is drained", func() bool {
+			status, _ := session.CallCluster(ctx, operator, wire.GetStatus, &wire.Empty{})
+			return status.GetHealthy()
+		})
+		node.Crash()
+		_, err = session.CallCluster(ctx, operator, wire.RemoveServer, &wire.RemoveServerRequest{Name: node.Name})
+		require.NoError(t, err)
+	}
+}
+
+// requireRefusal checks that the first write to c fails.
+func (p *pair) requireRefusal(c *client.Client) {
+	volume, err := vfs.NewClient(c, simcluster.VolumeName).Volume(p.t.Context(), simcluster.VolumeName)
+	if err == nil {
+		err = volume.WriteFile(p.t.Context(), "/brief", []byte("stale"), 0o644)
+	}
+	require.ErrorIs(p.t, err, errcode.PermissionDenied)
+}
+
+func TestOldPrimaryIsFencedAfterStandbyHasMoved(t *testing.T) {
+	for name, isMovedFirst := range map[string]bool{"before the promotion": true, "after the promotion": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPair(t, 1, func(t *testing.T, p *pair) {
+				p.mirrorOnce(p.east, p.west)
+				if isMovedFirst {
+					p.replaceMetaServers(p.west)
+				}
+				p.east.CrashAll()
+				p.promote(p.west)
+				if !isMovedFirst {
+					p.replaceMetaServers(p.west)
+				}
+				startAll(p.east)
+				p.requireRefusal(p.dial(p.east))
+			})
+		})
+	}
+}
+
+func TestSitesThatWereBothPromotedAreFencedUntilOperatorChooses(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		p.mirrorOnce(p.east, p.west)
+		p.west.CrashAll()
+		_, err := session.CallCluster(ctx, p.dialOperator(p.east).Client, wire.ChangeSite, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{}})
+		require.NoError(t, err)
+		require.NoError(t, mirror.PromoteFenced(ctx, p.dialOperator(p.east)))
+		p.confirm(p.east, "")
+		p.east.CrashAll()
+		startAll(p.west)
+		p.promote(p.west)
+		require.NoError(t, p.openDefault(p.west).WriteFile(ctx, "/brief", []byte("final"), 0o644))
+
+		startAll(p.east)
+		p.requireRefusal(p.dial(p.east))
+		time.Sleep(10 * time.Second)
+		p.requireRefusal(p.dial(p.west))
+		require.ErrorContains(t, mirror.Run(ctx, p.dialOperator(p.east), p.dial(p.west), mirror.Options{}), "both clusters were promoted")
+
+		require.NoError(t, mirror.PromoteFenced(ctx, p.dialOperator(p.west)))
+		p.confirm(p.west, "")
+		_, err = mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()})
+		require.NoError(t, err)
+		data, err := p.openDefault(p.east).ReadFile(ctx, "/brief")
+		require.NoError(t, err)
+		require.Equal(t, "final", string(data))
+	})
+}
