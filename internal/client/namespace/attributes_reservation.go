@@ -32,12 +32,15 @@ func (t *Tree) retryEntryChange(ctx context.Context, entries []entryName, attemp
 // RetryReplacement repeats attempt after each Conflict, until the client's timeout. attempt reads an entry and its
 // inode, and replaces them on condition that neither has changed. getEntry returns the entry that it read last.
 func (t *Tree) RetryReplacement(ctx context.Context, getEntry func() EntryCondition, attempt func() error) error {
+	var wasEntryReserved bool
 	listIDs := func() []format.FileID {
 		entry := getEntry()
 		ids := []format.FileID{t.deriveReservationID(entryName{entry.Parent, entry.Name})}
-		if entry.Expected != nil {
+		// An inode that was read before the entry's reservation has probably been replaced.
+		if entry.Expected != nil && wasEntryReserved {
 			ids = append(ids, entry.Expected.ID)
 		}
+		wasEntryReserved = true
 		return ids
 	}
 	return t.retryWithReservations(ctx, listIDs, func(ctx context.Context) error {
@@ -58,19 +61,19 @@ func (t *Tree) deriveReservationID(entry entryName) format.FileID {
 // Otherwise a client would lose every round to nearer ones for as long as they keep making changes.
 func (t *Tree) retryWithReservations(ctx context.Context, listIDs func() []format.FileID, attempt func(context.Context) error) error {
 	var attemptCount int
-	var reservedIDs []format.FileID
+	reservedIDs := map[format.FileID]bool{}
 	err := t.retryOnConflict(ctx, func(ctx context.Context) error {
 		if attemptCount++; attemptCount > optimisticAttemptCount {
-			reservedIDs = listIDs()
-		}
-		for _, id := range reservedIDs {
-			t.updateReservation(ctx, &wire.ReserveInodeRequest{File: id[:]})
+			for _, id := range listIDs() {
+				reservedIDs[id] = true
+				t.updateReservation(ctx, &wire.ReserveInodeRequest{File: id[:]})
+			}
 		}
 		return attempt(ctx)
 	})
-	for _, id := range reservedIDs {
-		// A stored change has ended the reservation, but the last attempt may have stored nothing.
-		releaseContext, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
+	for id := range reservedIDs {
+		// A stored change has ended the reservation, but the last attempt may have stored nothing, or have been canceled in the queue.
+		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), session.CleanupTimeout)
 		t.updateReservation(releaseContext, &wire.ReserveInodeRequest{File: id[:], Release: true})
 		cancel()
 	}

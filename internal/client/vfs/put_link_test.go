@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"fmt"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -9,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func putText(t *testing.T, volume *vfs.Volume, text string) error {
@@ -66,5 +69,23 @@ func TestPutKeepsModeThatChangesAfterRepeatedConflicts(t *testing.T) {
 			requireContents(t, other, "/brief", "new")
 			require.Equal(t, fs.FileMode(0o600), requireStat(t, other, "/brief").Mode(), "after %d conflicts", conflictCount)
 		}
+	})
+}
+
+func TestConcurrentPutsOfOnePathTakeTurns(t *testing.T) {
+	runWithSimulatedVolume(t, func(t *testing.T, cluster *simcluster.Cluster, near *vfs.Volume) {
+		require.NoError(t, putText(t, near, "first"))
+		volumes := make([]*vfs.Volume, 60)
+		for index := range volumes {
+			volumes[index] = openSimulatedVolume(t, cluster, fmt.Sprint("writer", index))
+		}
+		cluster.Net.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+		var puts errgroup.Group
+		start := time.Now()
+		for _, volume := range volumes {
+			puts.Go(func() error { return putText(t, volume, "text") })
+		}
+		require.NoError(t, puts.Wait())
+		require.Less(t, time.Since(start), time.Duration(len(volumes))*50*time.Millisecond)
 	})
 }

@@ -23,6 +23,8 @@ type accountTable struct {
 	// Roles are counted separately, so that clients cannot starve replication.
 	totalsByRole [RoleClient + 1]struct{ conns, requestMemory, queuedBytes, forwardedCalls atomic.Int64 }
 	reservations *semaphore.Weighted
+	// clientConnCount counts the connections that clients have ever opened.
+	clientConnCount atomic.Uint64
 
 	mutex    sync.Mutex
 	accounts map[Peer]*account
@@ -54,6 +56,9 @@ func (t *accountTable) addConn(peer Peer, limit int64) (*account, error) {
 	}
 	return a, nil
 }
+
+// GetAcceptedCount returns how many connections of clients this server has accepted.
+func (s *Server) GetAcceptedCount() uint64 { return s.accounts.clientConnCount.Load() }
 
 // removeIdleLocked keeps an account whose requests have outlived its connections, so that
 // reconnecting gives no new share.

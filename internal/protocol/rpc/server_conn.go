@@ -57,6 +57,9 @@ func serveConn(server *Server, conn Conn, peer Peer, observer Observer, onEnd fu
 		onEnd(err)
 		return
 	}
+	if peer.Role == RoleClient {
+		server.accounts.clientConnCount.Add(1)
+	}
 	c.ctx, c.cancel = context.WithCancel(server.ctx)
 	stopClose := context.AfterFunc(c.ctx, func() { conn.Close() })
 	server.conns.Store(c, nil)

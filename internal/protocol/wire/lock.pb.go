@@ -351,7 +351,7 @@ type ReadLocksRequest struct {
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	File   []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// Delays the reply, by a few seconds at most, while the record of this session has wait_sequence.
-	// The reply is then empty.
+	// The reply is then empty. If it equals waiter_session, the request only ends that session's other waits.
 	WaitSession  uint64 `protobuf:"varint,3,opt,name=wait_session,json=waitSession,proto3" json:"wait_session,omitempty"`
 	WaitSequence uint64 `protobuf:"fixed64,4,opt,name=wait_sequence,json=waitSequence,proto3" json:"wait_sequence,omitempty"`
 	// The session that waits, which ends its reservation of the file. This field and the next two need feature level 2.

@@ -66,7 +66,7 @@ func TestOnlyLastingDelayCountsAsStarvation(t *testing.T) {
 	recordTicks := func(count int, interval time.Duration) (isEverStarved bool) {
 		for range count {
 			now = now.Add(interval)
-			h.recordTick(now, 0)
+			h.recordTick(now, clientCounts{})
 			isEverStarved = isEverStarved || isStarved(h.getTickDelay(), 0)
 		}
 		return isEverStarved
@@ -87,4 +87,22 @@ func TestCooldownDoublesWhileCauseReturns(t *testing.T) {
 	}
 	h.startCooldown(now.Add(time.Hour))
 	require.Equal(t, minCooldown, h.cooldown)
+}
+
+func TestOnlyForwardingWithoutNewConnectionsCountsAsCutOff(t *testing.T) {
+	h, now, counts := &serverHealth{}, time.Now(), clientCounts{}
+	record := func(duration time.Duration, requestCount, forwardedCount, dialCount uint64) (isCutOff bool) {
+		h.requestCount, now = h.requestCount+requestCount, now.Add(duration)
+		counts = clientCounts{counts.forwarded + forwardedCount, counts.accepted + dialCount}
+		h.recordTick(now, counts)
+		return h.isCutOff
+	}
+	require.False(t, record(0, 0, 0, 0))
+	require.False(t, record(cutOffWindow, 300, 300, 0), "the handshakes have yet to end")
+	require.False(t, record(handshakeDelay, 400, 300, 500))
+	for range 10 {
+		require.False(t, record(cutOffWindow+handshakeDelay, 200, 150, 150), "idle clients redial one after another")
+	}
+	require.True(t, record(cutOffWindow+handshakeDelay, 1200, 800, 10))
+	require.False(t, record(cutOffWindow, 1200, 0, 0))
 }

@@ -13,9 +13,12 @@ const (
 	maxTickDelaySample = tickInterval
 
 	// A server is cut off if half of its requests in cutOffWindow were forwarded, and those are at least minForwardedCount.
-	// The proxies carry fewer at no cost.
+	// The proxies carry fewer at no cost. A client also forwards while it redials a restarted server, so each new connection
+	// accounts for forwardsPerDial requests, and a window that would begin a cut-off lasts handshakeDelay longer.
 	cutOffWindow      = time.Second
+	handshakeDelay    = 300 * time.Millisecond
 	minForwardedCount = 100
+	forwardsPerDial   = 4
 
 	// A server that has shed load declines it for minCooldown. That doubles, up to maxCooldown, each time that the cause
 	// returns within maxCooldown, because a CPU quota or a partition from the clients shows only on a leader.
@@ -33,12 +36,16 @@ type serverHealth struct {
 	isCutOff        bool
 	// shardCounts has the number of shards that each server leads, by its name.
 	shardCounts map[string]int
-	// requestCount covers the window that began at windowStartTime, when the count of forwarded requests was forwardedCount.
-	requestCount, forwardedCount uint64
-	windowStartTime              time.Time
-	cooldown                     time.Duration
-	cooldownEndTime              time.Time
+	// requestCount covers the window that began at windowStartTime, when the server had windowStartCounts.
+	requestCount      uint64
+	windowStartCounts clientCounts
+	windowStartTime   time.Time
+	cooldown          time.Duration
+	cooldownEndTime   time.Time
 }
+
+// clientCounts has the requests that proxies have delivered so far, and the connections that clients have opened.
+type clientCounts struct{ forwarded, accepted uint64 }
 
 func (h *serverHealth) getTickDelay() time.Duration { return time.Duration(h.tickDelay.Load()) }
 
@@ -46,19 +53,19 @@ func (h *serverHealth) getTickDelay() time.Duration { return time.Duration(h.tic
 func (n *Node) measureHealth() {
 	n.health.hasLaggingGroup = slices.ContainsFunc(n.getGroups(), func(g *Group) bool { return g.health.isLagging.Load() })
 	n.countLedShards()
-	n.health.recordTick(time.Now(), n.config.Server.GetForwardedCount())
+	n.health.recordTick(time.Now(), clientCounts{n.config.Server.GetForwardedCount(), n.config.Server.GetAcceptedCount()})
 }
 
-// recordTick takes the number of clients' requests that proxies have delivered so far.
-func (h *serverHealth) recordTick(now time.Time, forwardedCount uint64) {
+func (h *serverHealth) recordTick(now time.Time, counts clientCounts) {
 	if !h.lastTickTime.IsZero() {
 		sample := min(max(now.Sub(h.lastTickTime)-tickInterval, 0), maxTickDelaySample)
 		h.tickDelay.Add(int64((sample - h.getTickDelay()) / tickDelayWeight))
 	}
 	h.lastTickTime = now
-	if now.Sub(h.windowStartTime) >= cutOffWindow {
-		h.isCutOff = forwardedCount-h.forwardedCount >= max(minForwardedCount, h.requestCount/2)
-		h.requestCount, h.forwardedCount, h.windowStartTime = 0, forwardedCount, now
+	dialCount, age := counts.accepted-h.windowStartCounts.accepted, now.Sub(h.windowStartTime)
+	isCutOff := counts.forwarded-h.windowStartCounts.forwarded >= max(minForwardedCount, h.requestCount/2)+forwardsPerDial*dialCount
+	if age >= cutOffWindow+handshakeDelay || age >= cutOffWindow && (h.isCutOff || !isCutOff) {
+		h.isCutOff, h.requestCount, h.windowStartCounts, h.windowStartTime = isCutOff, 0, counts, now
 	}
 	h.declinesLoad.Store(h.isCutOff || now.Before(h.cooldownEndTime))
 }

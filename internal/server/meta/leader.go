@@ -17,7 +17,7 @@ import (
 // Bounds on one step, which keep each Raft entry's apply time short.
 const (
 	maxStepFiles    = 32
-	maxStepSessions = 64
+	maxStepSessions = 256
 	maxSweepFiles   = 8
 )
 
@@ -44,10 +44,12 @@ type shardLeader struct {
 	server *Server
 
 	// fencedEpoch is that of the last placement map whose moves the shard is known to enforce.
-	fencedEpoch   uint64
-	sessionCursor uint64
-	sweepCursor   content.FileKey
-	feedSamples   []feedSample
+	fencedEpoch           uint64
+	lockPass, cleanupPass sessionPass
+	// creationCursors has the last settled creation of each session whose cleanup needs another step.
+	creationCursors map[uint64]content.FileKey
+	sweepCursor     content.FileKey
+	feedSamples     []feedSample
 	// freezeTimes has, by snapshot ID, when this leader first saw each freeze.
 	freezeTimes map[uint64]time.Time
 	// thawTimes has the times at which this leader has recently ended a freeze by itself.
@@ -58,7 +60,7 @@ type shardLeader struct {
 }
 
 func (s *Server) leadShard(ctx context.Context, replica *shard) {
-	leader := &shardLeader{shard: replica, server: s, freezeTimes: map[uint64]time.Time{}}
+	leader := &shardLeader{shard: replica, server: s, freezeTimes: map[uint64]time.Time{}, creationCursors: map[uint64]content.FileKey{}}
 	var tasks sync.WaitGroup
 	startTask := func(name string, step stepFunc) {
 		tasks.Go(func() { s.runSteps(ctx, replica.Index, name, step) })
@@ -68,6 +70,7 @@ func (s *Server) leadShard(ctx context.Context, replica *shard) {
 	startTask("fence placement", leader.fencePlacement)
 	startTask("follow access log", leader.followAccess)
 	startTask("purge volumes", leader.purgeVolumes)
+	startTask("drop locks", leader.dropLocks)
 	startTask("clean sessions", leader.cleanSessions)
 	startTask("sweep files", leader.sweepFiles)
 	startTask("expire file audit", leader.expireFileAudit)

@@ -1,10 +1,13 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -14,7 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
 )
 
-// maxLockWait bounds how long a server holds a ReadLocks request. Clients do not send cancellations.
+// maxLockWait bounds how long a server holds a ReadLocks request.
 const maxLockWait = 2 * time.Second
 
 func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksRequest, reply func(*wire.UpdateLocksResponse, error)) {
@@ -126,6 +129,10 @@ func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, requ
 		return err
 	}
 	s.lockReservations.Release(key, request.WaiterSession)
+	if request.WaitSession == request.WaiterSession {
+		s.lockWaiters.Cancel(key, request.WaiterSession)
+		return nil
+	}
 	waiter := s.lockWaiters.Add(key, request)
 	defer s.lockWaiters.Remove(waiter)
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
@@ -148,28 +155,41 @@ func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, requ
 	return nil
 }
 
-// dropLocks deletes the lock records of an expired session, and reports whether none is left. A lock
-// can guard files of any shard, so its record stays for as long as some shard accepts the session.
-func (l *shardLeader) dropLocks(ctx context.Context, id uint64) (isDone bool, err error) {
-	for {
-		files, err := readLocal(l.group, func(reader kv.Reader) [][]byte { return lock.ListFiles(reader, id, maxStepFiles) })
-		if err != nil || len(files) == 0 {
-			return err == nil, err
-		}
-		responsesByShard, err := l.server.queryAllShards(ctx, &wire.ShardQuery{Session: id}, l.server.queryShard)
-		if err != nil || slices.ContainsFunc(responsesByShard, func(response *wire.ShardQueryResponse) bool { return !response.SessionExpired }) {
-			return false, err
-		}
-		command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: true, CheckTentative: true}
-		if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
-			return false, err
-		}
-		keys, err := content.ParseFileKeys(files)
-		if err != nil {
-			return false, err
-		}
-		for _, key := range keys {
-			l.lockWaiters.RecordChange(key, id, true, false)
-		}
+// dropLocks deletes some lock records of each of the next expired sessions. Other clients wait for that, so it has its own
+// task, and the sessions share their queries' and proposals' rounds.
+func (l *shardLeader) dropLocks(ctx context.Context) (bool, error) {
+	ids, more, err := l.lockPass.listNext(l.group)
+	var drops errgroup.Group
+	isUnfinished := make([]bool, len(ids))
+	for index, id := range ids {
+		drops.Go(func() (err error) {
+			isUnfinished[index], err = l.dropSessionLocks(ctx, id)
+			return err
+		})
 	}
+	err = cmp.Or(err, drops.Wait())
+	l.lockPass.isRepeatDue = l.lockPass.isRepeatDue || slices.Contains(isUnfinished, true)
+	return more, err
+}
+
+// dropSessionLocks deletes some lock records of an expired session, and reports whether more may follow at once. A lock
+// can guard files of any shard, so its record stays for as long as some shard accepts the session.
+func (l *shardLeader) dropSessionLocks(ctx context.Context, id uint64) (more bool, err error) {
+	files, err := readLocal(l.group, func(reader kv.Reader) [][]byte { return lock.ListFiles(reader, id, maxStepFiles) })
+	if err != nil || len(files) == 0 {
+		return false, err
+	}
+	responsesByShard, err := l.server.queryAllShards(ctx, &wire.ShardQuery{Session: id}, l.server.queryShard)
+	if err != nil || slices.ContainsFunc(responsesByShard, func(response *wire.ShardQueryResponse) bool { return !response.SessionExpired }) {
+		return false, err
+	}
+	command := &wire.DropLocksCommand{Session: id, FileKeys: files, AddTombstones: true, CheckTentative: true}
+	if err := l.proposeStep(ctx, kindDropLocks, command); err != nil {
+		return false, err
+	}
+	keys, err := content.ParseFileKeys(files)
+	for _, key := range keys {
+		l.lockWaiters.RecordChange(key, id, true, false)
+	}
+	return len(files) == maxStepFiles, err
 }

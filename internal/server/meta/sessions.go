@@ -5,9 +5,11 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/lock"
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
@@ -34,54 +36,66 @@ func (l *shardLeader) copyLiveSessions(ctx context.Context) (bool, error) {
 	return false, l.proposeStep(ctx, kindSetLiveSessions, sessions)
 }
 
-// cleanSessions cleans the next few expired sessions. It returns to the first one after a pause.
-func (l *shardLeader) cleanSessions(ctx context.Context) (bool, error) {
-	ids, err := readLocal(l.group, func(reader kv.Reader) []uint64 {
-		return session.ListExpired(reader, l.sessionCursor, maxStepSessions)
-	})
-	if err != nil || len(ids) == 0 {
-		l.sessionCursor = 0
-		return false, err
-	}
-	for _, l.sessionCursor = range ids {
-		if err := l.cleanSession(ctx, l.sessionCursor); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
+// sessionPass visits the expired sessions in order. Each gets one step in a pass, so that a large one delays no other.
+type sessionPass struct {
+	cursor uint64
+	// isRepeatDue is set once a session of this pass needs another step at once.
+	isRepeatDue bool
 }
 
-// cleanSession releases the locks and pins of an expired session, settles its creations and deletes
-// its slots. If a step cannot be taken yet, the session is left for a later pass.
-func (l *shardLeader) cleanSession(ctx context.Context, id uint64) error {
-	if isDone, err := l.dropLocks(ctx, id); !isDone {
-		return err
+// listNext returns the next few sessions, and whether more work is due at once. An empty list ends the pass.
+func (p *sessionPass) listNext(group *consensus.Group) (ids []uint64, more bool, err error) {
+	ids, err = readLocal(group, func(reader kv.Reader) []uint64 { return session.ListExpired(reader, p.cursor, maxStepSessions) })
+	if len(ids) == 0 {
+		more, *p = p.isRepeatDue, sessionPass{}
+		return nil, more, err
 	}
-	var creationCursor content.FileKey
-	for {
-		command := &wire.CleanSessionCommand{Session: id}
-		creations, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey {
-			command.Pins = content.ListPins(reader, id, maxStepFiles)
-			return content.ListCreations(reader, id, creationCursor, maxStepFiles)
-		})
+	p.cursor = ids[len(ids)-1]
+	return ids, true, nil
+}
+
+// cleanSessions takes a step for each of the next few expired sessions. They take turns, because no client waits for this.
+func (l *shardLeader) cleanSessions(ctx context.Context) (bool, error) {
+	ids, more, err := l.cleanupPass.listNext(l.group)
+	for _, l.cleanupPass.cursor = range ids {
+		isUnfinished, err := l.cleanSession(ctx, l.cleanupPass.cursor)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if err := l.settleCreations(ctx, command, creations); err != nil {
-			return err
-		}
-		if len(creations) > 0 {
-			creationCursor = creations[len(creations)-1]
-		}
-		isDecided := len(command.Linked)+len(command.Unlinked) == len(creations)
-		command.Last = isDecided && len(creations) < maxStepFiles && len(command.Pins) < maxStepFiles
-		if !isDecided && len(command.Pins) == 0 {
-			return nil
-		}
-		if err := l.proposeStep(ctx, kindCleanSession, command); err != nil || command.Last || !isDecided {
-			return err
-		}
+		l.cleanupPass.isRepeatDue = l.cleanupPass.isRepeatDue || isUnfinished
 	}
+	return more, err
+}
+
+// cleanSession releases some pins of an expired session and settles some of its creations. The last step deletes its slots.
+// It reports whether another step can follow at once. A session with locks waits for dropLocks.
+func (l *shardLeader) cleanSession(ctx context.Context, id uint64) (more bool, err error) {
+	command, creationCursor := &wire.CleanSessionCommand{Session: id}, l.creationCursors[id]
+	delete(l.creationCursors, id)
+	var hasLocks bool
+	creations, err := readLocal(l.group, func(reader kv.Reader) []content.FileKey {
+		hasLocks, command.Pins = len(lock.ListFiles(reader, id, 1)) > 0, content.ListPins(reader, id, maxStepFiles)
+		return content.ListCreations(reader, id, creationCursor, maxStepFiles)
+	})
+	if err != nil || hasLocks {
+		return false, err
+	}
+	if err := l.settleCreations(ctx, command, creations); err != nil {
+		return false, err
+	}
+	isDecided := len(command.Linked)+len(command.Unlinked) == len(creations)
+	command.Last = isDecided && len(creations) < maxStepFiles && len(command.Pins) < maxStepFiles
+	if !isDecided && len(command.Pins) == 0 {
+		return false, nil
+	}
+	if err := l.proposeStep(ctx, kindCleanSession, command); err != nil || command.Last || !isDecided {
+		return false, err
+	}
+	if len(creations) > 0 {
+		creationCursor = creations[len(creations)-1]
+	}
+	l.creationCursors[id] = creationCursor
+	return true, nil
 }
 
 // settleCreations adds each file to the linked or unlinked files of command, if that is decided. Both

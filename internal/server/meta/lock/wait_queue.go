@@ -123,6 +123,20 @@ func (w *WaitQueues) Remove(waiter *Waiter) {
 	}
 }
 
+// Cancel wakes the waiters of session, whose caller has gone. A turn or reservation of theirs would only delay the others.
+func (w *WaitQueues) Cancel(file content.FileKey, session uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if q := w.byFile[file]; q != nil {
+		q.waiters = slices.DeleteFunc(q.waiters, func(waiter *Waiter) bool {
+			if waiter.request.WaiterSession == session {
+				waiter.Woken <- false
+			}
+			return waiter.request.WaiterSession == session
+		})
+	}
+}
+
 // MarkChanged records that the record of waiter had changed before Add.
 func (w *WaitQueues) MarkChanged(waiter *Waiter) {
 	w.mutex.Lock()

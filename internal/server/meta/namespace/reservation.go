@@ -33,8 +33,8 @@ func (s *service) reserveInode(ctx context.Context, _ rpc.Peer, request *wire.Re
 	}
 	if inode := (address{format.VolumeID(request.Volume), format.FileID(request.File)}); request.Release {
 		s.reservations.Release(inode, request.Session)
-	} else if s.reservations.AwaitRelease(ctx, inode, request.Session); ctx.Err() == nil {
-		s.reservations.TryReserve(inode, request.Session, request.RoundTripUs)
+	} else {
+		s.reservations.Reserve(ctx, inode, request.Session, request.RoundTripUs)
 	}
 	return &wire.Empty{}, nil
 }
