@@ -18,8 +18,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/config"
@@ -46,7 +44,8 @@ const (
 	administratorName = "admin"
 )
 
-// Plan describes a new cluster. Its servers are named meta-1, meta-2, ... and storage-1, storage-2, ...
+// Plan describes a new cluster. Its servers are named meta-1, meta-2, ... and storage-1, storage-2, ..., in a standby
+// with a random suffix.
 type Plan struct {
 	Meta, Storage []NodePlan
 	Layout        Layout
@@ -161,9 +160,13 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 		return nil, err
 	}
 
+	siteSuffix := ""
+	if plan.PrimaryDirectory != "" {
+		siteSuffix = newSiteSuffix()
+	}
 	var members []process.Member
 	for index, node := range plan.Meta {
-		members = append(members, process.Member{Name: formatName(process.RoleMeta, index), Address: node.Address})
+		members = append(members, process.Member{Name: serverName{process.RoleMeta, index + 1, siteSuffix}.String(), Address: node.Address})
 	}
 	layout := plan.Layout
 	metaTemplate := process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: layout.CacheBytes, Cluster: &process.Cluster{
@@ -183,7 +186,7 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 		if index >= len(plan.Meta) {
 			template, index = storageTemplate, index-len(plan.Meta)
 		}
-		server, err := createNode(directory, authority, template, index, node)
+		server, err := createNode(directory, authority, template, serverName{template.Role, index + 1, siteSuffix}, node)
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +197,7 @@ func Create(directory string, plan Plan) (servers []*process.Config, err error) 
 
 // AddStorage writes the directory of another storage server, modelled on the last one.
 func AddStorage(directory string, node NodePlan) (*process.Config, error) {
-	last, count, err := loadLastNode(directory, process.RoleStorage)
+	last, name, err := loadLastNode(directory, process.RoleStorage)
 	if err != nil {
 		return nil, err
 	}
@@ -212,13 +215,13 @@ func AddStorage(directory string, node NodePlan) (*process.Config, error) {
 		}
 		template.ExtraDrives = append(template.ExtraDrives, path)
 	}
-	return addNode(directory, template, count, node)
+	return addNode(directory, template, name, node)
 }
 
 // AddMeta admits another metadata server to the running cluster, and writes its directory, modelled on the last one.
 // credentials are those that cluster uses. It can be repeated after a failure.
 func AddMeta(ctx context.Context, cluster *metaclient.Client, credentials *pki.Store, directory string, node NodePlan) (*process.Config, error) {
-	last, index, err := loadLastNode(directory, process.RoleMeta)
+	last, name, err := loadLastNode(directory, process.RoleMeta)
 	if err != nil {
 		return nil, err
 	}
@@ -228,29 +231,29 @@ func AddMeta(ctx context.Context, cluster *metaclient.Client, credentials *pki.S
 	if _, err := loadAuthorityOf(directory, credentials); err != nil {
 		return nil, err
 	}
-	if index, err = admitMeta(ctx, cluster, index, node.Address); err != nil {
+	if name, err = admitMeta(ctx, cluster, name, node.Address); err != nil {
 		return nil, err
 	}
-	members := append(slices.Clone(last.MetaServers), process.Member{Name: formatName(process.RoleMeta, index), Address: node.Address, IsAdded: true})
-	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, index, node)
+	members := append(slices.Clone(last.MetaServers), process.Member{Name: name.String(), Address: node.Address, IsAdded: true})
+	return addNode(directory, process.Config{Role: process.RoleMeta, MetaServers: members, CacheBytes: last.CacheBytes, Cluster: last.Cluster}, name, node)
 }
 
-// admitMeta adds the server at address under the first name from firstIndex on that the cluster has never used, or
+// admitMeta adds the server at address under the first name, counting from name, that the cluster has never used, or
 // finds the name under which an earlier call has added it.
-func admitMeta(ctx context.Context, cluster *metaclient.Client, firstIndex int, address string) (index int, err error) {
+func admitMeta(ctx context.Context, cluster *metaclient.Client, name serverName, address string) (serverName, error) {
 	info, err := cluster.RefreshCluster(ctx)
 	if err != nil {
-		return 0, err
+		return name, err
 	}
 	addressIndex := slices.Index(info.MetaAddresses, address)
 	isAddressUsed := addressIndex >= 0 && addressIndex < len(info.MetaNames)
 	if isAddressUsed {
-		firstIndex = max(firstIndex, parseIndex(process.RoleMeta, info.MetaNames[addressIndex]))
+		name.number = max(name.number, parseServerName(info.MetaNames[addressIndex]).number)
 	}
-	for index = firstIndex; ; index++ {
-		_, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: formatName(process.RoleMeta, index), Address: address})
-		if !errors.Is(err, errcode.Exists) || isAddressUsed || index >= topology.MaxMemberCount {
-			return index, err
+	for ; ; name.number++ {
+		_, err := metaclient.Call(ctx, cluster, format.ClusterGroup, wire.AddMetaServer, &wire.MetaMember{Name: name.String(), Address: address})
+		if !errors.Is(err, errcode.Exists) || isAddressUsed || name.number > topology.MaxMemberCount {
+			return name, err
 		}
 	}
 }
@@ -264,32 +267,26 @@ func loadAuthorityOf(directory string, credentials *pki.Store) (*pki.Authority, 
 	return authority, err
 }
 
-// loadLastNode returns the server of the role that has the highest number, and the index of the next one.
-func loadLastNode(directory, role string) (last *process.Config, nextIndex int, err error) {
+// loadLastNode returns the server of the role that has the highest number, and the name of the next one.
+func loadLastNode(directory, role string) (last *process.Config, next serverName, err error) {
 	entries, err := os.ReadDir(GetNodeDirectory(directory, ""))
 	if err != nil {
-		return nil, 0, err
+		return nil, next, err
 	}
-	lastIndex := 0
+	lastName := serverName{role: role, number: 1}
 	for _, entry := range entries {
 		if _, err := os.Stat(filepath.Join(GetNodeDirectory(directory, entry.Name()), ServerConfigName)); !errors.Is(err, fs.ErrNotExist) {
-			lastIndex = max(lastIndex, parseIndex(role, entry.Name()))
+			if name := parseServerName(entry.Name()); name.role == role && name.number >= lastName.number {
+				lastName = name
+			}
 		}
 	}
-	last, err = process.LoadConfig(filepath.Join(GetNodeDirectory(directory, formatName(role, lastIndex)), ServerConfigName))
-	return last, lastIndex + 1, err
+	last, err = process.LoadConfig(filepath.Join(GetNodeDirectory(directory, lastName.String()), ServerConfigName))
+	lastName.number++
+	return last, lastName, err
 }
 
-// parseIndex is the inverse of formatName. It returns -1 for any other name.
-func parseIndex(role, name string) int {
-	number, err := strconv.Atoi(strings.TrimPrefix(name, role+"-"))
-	if err != nil || formatName(role, number-1) != name {
-		return -1
-	}
-	return number - 1
-}
-
-func addNode(directory string, template process.Config, index int, node NodePlan) (*process.Config, error) {
+func addNode(directory string, template process.Config, name serverName, node NodePlan) (*process.Config, error) {
 	if err := process.ValidateAddress(node.Address); err != nil {
 		return nil, err
 	}
@@ -297,13 +294,11 @@ func addNode(directory string, template process.Config, index int, node NodePlan
 	if err != nil {
 		return nil, err
 	}
-	return createNode(directory, authority, template, index, node)
+	return createNode(directory, authority, template, name, node)
 }
 
-func formatName(role string, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
-
-func createNode(directory string, authority *pki.Authority, server process.Config, index int, node NodePlan) (*process.Config, error) {
-	server.Version, server.Name = format.Version, formatName(server.Role, index)
+func createNode(directory string, authority *pki.Authority, server process.Config, name serverName, node NodePlan) (*process.Config, error) {
+	server.Version, server.Name = format.Version, name.String()
 	server.Address, server.ProfileAddress, server.FailureDomain = node.Address, node.ProfileAddress, node.FailureDomain
 	server.DataDirectory, server.TLS = DataDirectoryName, getTLSPaths("")
 	nodeDirectory := GetNodeDirectory(directory, server.Name)

@@ -102,3 +102,23 @@ func TestDefaultCountsGrowWithTheCluster(t *testing.T) {
 	require.Equal(t, []uint32{4, 4, 9}, []uint32{getDefaultShardCount(1), getDefaultShardCount(3), getDefaultShardCount(5)})
 	require.Equal(t, []uint32{256, 2048, 65536}, []uint32{getDefaultGroupCount(6), getDefaultGroupCount(80), getDefaultGroupCount(4096)})
 }
+
+func TestStandbysShareNoServerName(t *testing.T) {
+	primaryDirectory, names := t.TempDir(), map[string]bool{}
+	for _, directory := range []string{primaryDirectory, t.TempDir(), t.TempDir()} {
+		plan := newPlan("a", "b", "c")
+		if directory != primaryDirectory {
+			plan.PrimaryDirectory = primaryDirectory
+		}
+		servers, err := Create(directory, plan)
+		require.NoError(t, err)
+		added, err := AddStorage(directory, NodePlan{Address: "d.invalid:7200"})
+		require.NoError(t, err)
+		require.Equal(t, strings.Replace(servers[0].Name, "meta-1", "storage-4", 1), added.Name)
+		require.Equal(t, servers[0].Name, added.MetaServers[0].Name)
+		for _, server := range append(servers, added) {
+			require.NotContains(t, names, server.Name)
+			names[server.Name] = true
+		}
+	}
+}

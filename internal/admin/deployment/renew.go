@@ -67,7 +67,8 @@ func OpenIssuer(directory string, credentials *pki.Store, metaAddresses []string
 // Close closes the connections.
 func (i *Issuer) Close() { i.pool.Close() }
 
-// RevokeServer voids all certificates that the named server has, and tells every other server.
+// RevokeServer voids all certificates that the named server has, and tells every other server, also in the
+// other site of a mirrored pair.
 func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, error) {
 	server, err := process.LoadConfig(filepath.Join(GetNodeDirectory(i.directory, name), ServerConfigName))
 	if err != nil {
@@ -84,10 +85,14 @@ func (i *Issuer) RevokeServer(ctx context.Context, name string) ([]Outcome, erro
 		return nil, err
 	}
 	i.hasEffect.Store(true) // Any later command of the issuer delivers the saved revocation.
-	return i.updateServers(ctx, server.Name, func(t target) error {
+	outcomes, err := i.updateServers(ctx, server.Name, func(t target) error {
 		_, err := i.syncServer(ctx, t, nil)
 		return err
 	})
+	if err != nil {
+		return outcomes, err
+	}
+	return outcomes, i.revokeInPeerSite(ctx, server.Name)
 }
 
 // RenewCertificates gives every server, and the administrator, a new certificate for its present key.
@@ -157,7 +162,7 @@ func (i *Issuer) updateServers(ctx context.Context, excludedName string, update 
 	listTimeout := retry.GetAttemptTimeout(ctx, time.Now()).Duration / 3 // The rest is for the servers.
 	listContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	targets, err := i.listTargets(listContext)
+	targets, err := listTargets(listContext, metaclient.New(i.pool, i.metaAddresses))
 	var listErr error
 	if errors.Is(err, errcode.Unavailable) {
 		listErr = fmt.Errorf("called only the servers in %s, which may lack some: %w", i.directory, err)
@@ -195,8 +200,8 @@ func (i *Issuer) listConfiguredTargets() (targets []target, err error) {
 	return targets, err
 }
 
-func (i *Issuer) listTargets(ctx context.Context) (targets []target, err error) {
-	cluster, err := metaclient.New(i.pool, i.metaAddresses).GetCluster(ctx)
+func listTargets(ctx context.Context, client *metaclient.Client) (targets []target, err error) {
+	cluster, err := client.GetCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

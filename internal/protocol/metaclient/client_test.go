@@ -77,6 +77,7 @@ func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) {
 	proxyPool := rpc.NewPool(network)
 	t.Cleanup(proxyPool.Close)
 	server.EnableForwarding(proxyPool, func(string) bool { return true })
+	server.EnableDelivery(func(rpc.Peer) error { return nil })
 	listener, err := network.Listen(name)
 	require.NoError(t, err)
 	go server.Serve(listener) //nolint:errcheck // A crash ends Serve with an error.

@@ -65,8 +65,8 @@ func classifyHopError(err error) error {
 	return err
 }
 
-// EnableForwarding makes a metadata server a proxy of requests and tunnels for the addresses that isTarget accepts, and a target
-// of other proxies. pool must carry no other calls, because callers can fill its queues.
+// EnableForwarding makes a metadata server a proxy of requests and tunnels for the addresses that isTarget accepts.
+// pool must carry no other calls, because callers can fill its queues.
 func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool) {
 	s.isForwardingTarget.Store(&isTarget)
 	forwardMethod.register(s, false, func(call *serverCall, request Message) {
@@ -76,15 +76,19 @@ func (s *Server) EnableForwarding(pool *Pool, isTarget func(address string) bool
 			call.reply(nil, errcode.New(errcode.Unavailable, "%q is not the address of a metadata server", outer.name))
 		}
 	})
-	deliverMethod.register(s, false, func(call *serverCall, request Message) {
-		call.deliverRequest(request.(*envelope), RoleClient, RoleStorage)
-	})
 }
 
-// EnableMetaDelivery makes a metadata server a target for the requests of other metadata servers. checkProxy must refuse
-// a removed server, which could otherwise call under the name of a current one.
-func (s *Server) EnableMetaDelivery(checkProxy func(Peer) error) {
+// EnableDelivery makes a metadata server a target of proxies. checkProxy must refuse every server but the current ones of
+// this cluster, because a proxy can call under any name.
+func (s *Server) EnableDelivery(checkProxy func(Peer) error) {
 	routeProbeMethod.register(s, false, func(call *serverCall, request Message) { call.reply(request, nil) })
+	deliverMethod.register(s, false, func(call *serverCall, request Message) {
+		if err := checkProxy(call.caller); err != nil {
+			call.reply(nil, err)
+		} else {
+			call.deliverRequest(request.(*envelope), RoleClient, RoleStorage)
+		}
+	})
 	deliverMetaMethod.register(s, false, func(call *serverCall, request Message) {
 		inner := request.(*envelope)
 		if err := checkProxy(call.caller); err != nil {

@@ -24,6 +24,7 @@ func (f *fixture) startProxy(t *testing.T) {
 
 func (f *fixture) acceptForwardedCalls(t *testing.T) {
 	f.server.EnableForwarding(newPool(t, f.net.NewHost("server", serverPeer)), func(string) bool { return false })
+	f.server.EnableDelivery(func(rpc.Peer) error { return nil })
 }
 
 func callForwarded[Request any](pool *rpc.Pool, method *rpc.Method[Request, message], proxy, address string, request *Request) error {
@@ -92,7 +93,7 @@ func TestProxyCannotCallAsAnotherMetadataServer(t *testing.T) {
 			callers <- caller
 			return request, nil
 		})
-		f.server.EnableMetaDelivery(func(rpc.Peer) error { return nil })
+		f.server.EnableDelivery(func(rpc.Peer) error { return nil })
 		proxyPool := newPool(t, f.net.NewHost("proxy", rpc.Peer{Role: rpc.RoleMeta, Name: "proxy"}))
 		require.ErrorContains(t, rpc.DeliverAsMetadataServer(t.Context(), proxyPool, f.address, "absent", 1000, newMessage(1)), "accepts no forwarded request")
 		require.Empty(t, callers)
@@ -112,12 +113,12 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 			})
 		}
 		f.startProxy(t)
-		f.acceptForwardedCalls(t)
+		f.server.EnableForwarding(newPool(t, f.net.NewHost("server", serverPeer)), func(string) bool { return false })
 		peer := rpc.Peer{Role: rpc.RoleMeta, Name: "caller"}
 		pool := newPool(t, f.net.NewHost("caller", peer))
 
 		var isProxyRemoved atomic.Bool
-		f.server.EnableMetaDelivery(func(proxy rpc.Peer) error {
+		f.server.EnableDelivery(func(proxy rpc.Peer) error {
 			if proxy.Name == "proxy" && isProxyRemoved.Load() {
 				return errcode.New(errcode.Unavailable, "the proxy is removed")
 			}
@@ -141,6 +142,7 @@ func TestForwardedCallOfMetadataServerGainsNoRights(t *testing.T) {
 
 		isProxyRemoved.Store(true)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "the proxy is removed")
+		require.ErrorContains(t, callForwarded(f.pool, forClients, proxyAddress, f.address, newMessage(1)), "the proxy is removed")
 		isProxyRemoved.Store(false)
 		pool.SetClusterID(1)
 		require.ErrorContains(t, callForwarded(pool, forwardable, proxyAddress, f.address, newMessage(1)), "has no cluster ID")

@@ -271,7 +271,7 @@ func (s *Server) registerServices() {
 	s.registerHandlers()
 	s.registerFileAudit()
 	s.rpcServer.EnableForwarding(s.proxyPool, s.isMemberAddress)
-	s.rpcServer.EnableMetaDelivery(s.router.CheckCaller)
+	s.rpcServer.EnableDelivery(s.router.CheckCaller)
 	s.node.ForEachGroup(s.addShard)
 	s.node.Group(format.ClusterGroup).RunAsLeader(func(ctx context.Context) {
 		s.runSteps(ctx, format.ClusterGroup, "end cloned sessions", s.endClonedSessions)

@@ -66,6 +66,7 @@ func (g *testGroup) startServer(member consensus.Member, members []consensus.Mem
 	cluster.Register(server, node, cluster.Config{Router: routing.New(node, pool), ShardCount: 1, PlacementGroupCount: 8, Pool: pool, Options: options})
 	proxyPool := rpc.NewPool(network)
 	server.EnableForwarding(proxyPool, func(string) bool { return true })
+	server.EnableDelivery(func(rpc.Peer) error { return nil })
 	listener, err := network.Listen(member.Address)
 	require.NoError(g, err)
 	served := make(chan error, 1)

@@ -1,0 +1,114 @@
+package deployment_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
+	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/pki"
+	"github.com/blindfs/blindfs/internal/server/process"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+)
+
+const revokedName = "storage-1"
+
+func pairSites(t *testing.T, primary, standby *devcluster.Cluster) {
+	command := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", primary.ConfigPath(), "mirror", "run", "--standby", standby.ConfigPath())
+	require.NoError(t, command.Start())
+	client := devclustertest.Dial(t, primary)
+	require.Eventually(t, func() bool {
+		site, err := mirror.GetSite(t.Context(), client)
+		return err == nil && site.PeerId != 0
+	}, waitTimeout, pollInterval)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+}
+
+func openServerStore(t *testing.T, cluster *devcluster.Cluster, name string) *pki.Store {
+	server, err := process.LoadConfig(filepath.Join(deployment.GetNodeDirectory(cluster.Directory(), name), deployment.ServerConfigName))
+	require.NoError(t, err)
+	store, err := server.OpenCredentials()
+	require.NoError(t, err)
+	return store
+}
+
+func TestRevocationCoversOneServerInBothSites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	primary := devclustertest.Start(t, devcluster.Options{MetaCount: 1})
+	standby := devclustertest.Start(t, devcluster.Options{MetaCount: 1, PrimaryDirectory: primary.Directory()})
+	pairSites(t, primary, standby)
+	runCommand(t, primary, "", "cluster", "revoke-server", "--dir", primary.Directory(), revokedName)
+
+	standbyStore := openServerStore(t, standby, standby.MetaNodes()[0].ID)
+	require.ErrorContains(t, standbyStore.CheckRevocation(openServerStore(t, primary, revokedName).GetCredentials().GetCertificate()), "is revoked")
+	for _, node := range standby.Nodes() {
+		require.NoError(t, standbyStore.CheckRevocation(openServerStore(t, standby, node.ID).GetCredentials().GetCertificate()))
+	}
+}
+
+// startStandbyWithPrimaryNames starts a standby whose servers have no site suffix, as earlier releases created it.
+func startStandbyWithPrimaryNames(t *testing.T, primary *devcluster.Cluster) *devcluster.Cluster {
+	directory := t.TempDir()
+	standby, err := devcluster.Up(t.Context(), devcluster.Options{Directory: directory, MetaCount: 1, StorageCount: 3, PrimaryDirectory: primary.Directory(), Executable: filepath.Join(directory, "absent")})
+	require.ErrorIs(t, err, os.ErrNotExist)
+	suffix := strings.TrimPrefix(standby.MetaNodes()[0].ID, "meta-1")
+	removeSuffix := func(path string) {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), suffix, "")), 0o600))
+	}
+	removeSuffix(filepath.Join(directory, "cluster.json"))
+	for _, node := range standby.Nodes() {
+		name := strings.TrimSuffix(node.ID, suffix)
+		nodeDirectory := deployment.GetNodeDirectory(directory, name)
+		require.NoError(t, os.Rename(deployment.GetNodeDirectory(directory, node.ID), nodeDirectory))
+		require.NoError(t, os.RemoveAll(filepath.Join(nodeDirectory, deployment.DataDirectoryName)))
+		removeSuffix(filepath.Join(nodeDirectory, deployment.ServerConfigName))
+		if server := replaceServerKey(t, directory, name); server.Role == process.RoleMeta {
+			require.NoError(t, server.InitializeMeta())
+		}
+	}
+	return devclustertest.Start(t, devcluster.Options{Directory: directory, PrimaryDirectory: primary.Directory()})
+}
+
+func replaceServerKey(t *testing.T, directory, name string) *process.Config {
+	bundle, err := deployment.IssueBundle(directory, name)
+	require.NoError(t, err)
+	server, err := deployment.Join(deployment.GetNodeDirectory(directory, name), strings.NewReader(string(bundle)), process.Config{})
+	require.NoError(t, err)
+	return server
+}
+
+func TestRevocationReportsServerOfSameNameInOtherSite(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	primary := devclustertest.Start(t, devcluster.Options{MetaCount: 1})
+	standby := startStandbyWithPrimaryNames(t, primary)
+	pairSites(t, primary, standby)
+	store := openStore(t, primary.ConfigPath())
+	issuer, err := deployment.OpenIssuer(primary.Directory(), store, []string{primary.MetaNodes()[0].Address})
+	require.NoError(t, err)
+	defer issuer.Close()
+	_, err = issuer.RevokeServer(t.Context(), revokedName)
+	require.ErrorIs(t, err, errcode.Conflict)
+	require.ErrorContains(t, err, "cluster renew --dir OTHER_SITE")
+	require.Empty(t, openServerStore(t, standby, "meta-1").ListRevocations())
+
+	// These are the steps that the error names.
+	otherIssuer, err := deployment.OpenIssuer(standby.Directory(), store, []string{primary.MetaNodes()[0].Address})
+	require.NoError(t, err)
+	defer otherIssuer.Close()
+	_, err = otherIssuer.RenewCertificates(t.Context())
+	require.NoError(t, err)
+	replaceServerKey(t, standby.Directory(), revokedName)
+	require.NoError(t, store.CheckRevocation(openServerStore(t, standby, revokedName).GetCredentials().GetCertificate()))
+	require.ErrorContains(t, store.CheckRevocation(openServerStore(t, primary, revokedName).GetCredentials().GetCertificate()), "is revoked")
+}
