@@ -90,6 +90,7 @@ func newAddOperatorCommand() *cobra.Command {
 		Short: "Generate a configuration that administers the cluster but holds no key to any volume",
 		Long: `Add-operator writes a client.toml and a certificate to OUTPUT_DIRECTORY. An operator can read the status,
 drain servers, set quotas, and back up, restore and delete volumes, but cannot decrypt or add members.
+NAME should be that of the enrolled person who holds it: no other can approve the release of a legal hold.
 'cluster revoke-admin NAME' ends its access.`,
 		Example: "  blindfs cluster add-operator --dir cluster olga olga",
 		Args:    cobra.ExactArgs(2),

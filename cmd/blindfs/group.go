@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -116,7 +117,8 @@ func newGroupSyncCommand(app *application) *cobra.Command {
 		Short: "Make groups match a CSV export of the firm's directory",
 		Long: `Sync reads FILE, or standard input for -. Its first row names the columns "person" and "group", and each other
 row is one membership. Each group in it is created if needed, and then has exactly those people and its
-administrators. Other groups do not change. If any row is bad, sync names its line and changes nothing.`,
+administrators. A row without a person empties its group. Other groups do not change, and sync names those
+that have people. If any row is bad, sync names its line and changes nothing.`,
 		Example: "  blindfs group sync directory.csv --dry-run\n  blindfs group sync directory.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
@@ -124,18 +126,21 @@ administrators. Other groups do not change. If any row is bad, sync names its li
 			if err != nil {
 				return err
 			}
-			changes, skippedNames, err := c.PlanSync(command.Context(), rows, options)
+			changes, remainder, err := c.PlanSync(command.Context(), rows, options)
 			if err != nil {
 				return err
 			}
-			for _, name := range skippedNames {
+			for _, name := range remainder.SkippedNames {
 				fmt.Fprintf(command.ErrOrStderr(), "Skipped %q, who is not enrolled or is disabled.\n", name)
+			}
+			for _, group := range remainder.UnlistedGroups {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: group %q is not in the file, so its people keep their access. A row with the group and no person empties it.\n", group)
 			}
 			printGroupChanges(command.OutOrStdout(), changes)
 			if isDryRun {
-				return nil
+				return remainder.Err
 			}
-			return c.ApplySync(command.Context(), changes)
+			return errors.Join(c.ApplySync(command.Context(), changes), remainder.Err)
 		}),
 	}
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only print the changes")

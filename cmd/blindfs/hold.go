@@ -71,8 +71,8 @@ func newHoldReleaseCommand(app *application) *cobra.Command {
 	return app.addCatalogRun(&cobra.Command{
 		Use:   "release SNAPSHOT [--volume V]",
 		Short: "Approve the release of a legal hold; the second administrator's approval releases it",
-		Long: `Release needs two different administrators, who each run it. Administrators of the cluster count, and
-so do the devices that administered the volume when the hold was placed.`,
+		Long: `Release needs two different administrators, who each run it. Those who administered the volume when the
+hold was placed count, and so do 'admin', the results of 'recover', and operators named after an enrolled person.`,
 		Example: "  blindfs hold release discovery --volume legal",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, c snapshotCatalog, arguments []string) error {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -32,6 +35,10 @@ func (c *Client) ApproveRelease(ctx context.Context, snapshot *wire.SnapshotRefe
 	if identity := c.Config().Identity; identity != nil {
 		key := identity.VerifyingKey()
 		request.DeviceKey = key[:]
+	}
+	if c.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "proving the approver") == nil {
+		request.Snapshot, request.CreatorApproval = proto.CloneOf(snapshot), c.Config().Trust.CreatorApproval
+		request.Snapshot.DeviceProof = c.SignDeviceProof(snapshot.Volume)
 	}
 	return session.CallCluster(ctx, c.Client, wire.ReleaseHold, request)
 }

@@ -14,8 +14,8 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/member"
-	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -137,9 +137,8 @@ func TestFailbackAppliesLoggedDeletionsAndReleases(t *testing.T) {
 		require.NoError(t, err)
 		alice, err := p.redial(p.west, second)
 		require.NoError(t, err)
-		for _, approver := range []*session.Client{administrator.Client, alice.Client} {
-			request := &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: stored.Id, Name: info.Name, Id: info.Id}, HoldId: info.Hold.Id}
-			_, err = session.CallCluster(ctx, approver, wire.ReleaseHold, request)
+		for _, approver := range []*client.Client{administrator, alice} {
+			_, err = approver.ApproveRelease(ctx, &wire.SnapshotReference{Volume: stored.Id, Name: info.Name, Id: info.Id}, info.Hold.Id)
 			require.NoError(t, err)
 		}
 		p.switchSites(p.west, p.east)

@@ -20,6 +20,8 @@ type Rotation struct {
 	Groups map[VerifyingKey]Group
 	// DeniedNames, unless it is nil, replaces those of the keyring. It is in ascending order.
 	DeniedNames *[]string
+	// PersonKeys has the enrolled devices whose approvals must let them approve the other devices of their person.
+	PersonKeys []VerifyingKey
 }
 
 // NewRotation returns a Rotation with a new key.
@@ -63,11 +65,12 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 		if device.IsDisabled || slices.Contains(k.GetNextDeniedNames(rotation), device.MemberName) {
 			role = wire.Role_NONE
 		}
+		becomesPerson := !device.IsPerson && slices.Contains(rotation.PersonKeys, device.Key)
 		switch {
-		case role == device.Role:
+		case role == device.Role && !becomesPerson:
 		case device.Key == k.root:
 			return nil, nil, errcode.New(errcode.InvalidArgument, "the recovery identity stays an administrator of every volume")
-		case device.Key == k.identity.VerifyingKey():
+		case device.Key == k.identity.VerifyingKey() && role != device.Role:
 			return nil, nil, errcode.New(errcode.InvalidArgument, "a device cannot change its own role, because it chooses the new key; ask another administrator")
 		case device.IsGroup && checkGroupRole(role) != nil:
 			return nil, nil, checkGroupRole(role)
@@ -76,7 +79,7 @@ func (k *Keyring) Rotate(rotation Rotation, devices []Device, getRole func(Devic
 			continue
 		default:
 			var err error
-			device.Role = role
+			device.Role, device.IsPerson = role, device.IsPerson || becomesPerson
 			if device.approval, err = signApproval(chain.KindApproval, device.newApproval(), k.volume.Id, k.Epoch(), k.identity); err != nil {
 				return nil, nil, err
 			}

@@ -21,7 +21,8 @@ const maxDirectorySize = 128 << 20
 
 // Membership is one row of an export of a firm's directory.
 type Membership struct {
-	Line          int
+	Line int
+	// Person is empty in the only row of a group without people.
 	Person, Group string
 }
 
@@ -80,7 +81,7 @@ func readMemberships(reader *csv.Reader, columns []string) (rows []Membership, e
 	for {
 		fields, err := readRow(reader)
 		if errors.Is(err, io.EOF) {
-			return rows, failures.join()
+			return rows, errors.Join(failures.join(), checkEmptyGroups(rows))
 		}
 		if err != nil {
 			return nil, errors.Join(failures.join(), errcode.New(errcode.InvalidArgument, "%v", err))
@@ -91,9 +92,27 @@ func readMemberships(reader *csv.Reader, columns []string) (rows []Membership, e
 			continue
 		}
 		row := Membership{Line: line, Person: fields[personIndex], Group: strings.TrimPrefix(fields[groupIndex], chain.GroupPrefix)}
-		if err := errors.Join(chain.ValidateName("person name", row.Person), ValidateGroupName(row.Group)); err != nil {
+		if err = ValidateGroupName(row.Group); row.Person != "" {
+			err = errors.Join(chain.ValidateName("person name", row.Person), err)
+		}
+		if err != nil {
 			failures.add(fmt.Errorf("line %d: %w", line, err))
 		}
 		rows = append(rows, row)
 	}
+}
+
+// checkEmptyGroups fails for a row without a person whose group has people, because the export has then lost a name.
+func checkEmptyGroups(rows []Membership) error {
+	hasPeople := map[string]bool{}
+	for _, row := range rows {
+		hasPeople[row.Group] = hasPeople[row.Group] || row.Person != ""
+	}
+	var failures syncErrors
+	for _, row := range rows {
+		if row.Person == "" && hasPeople[row.Group] {
+			failures.add(errcode.New(errcode.InvalidArgument, "line %d has no person, but other rows of group %q have one", row.Line, row.Group))
+		}
+	}
+	return failures.join()
 }

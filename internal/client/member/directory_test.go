@@ -38,7 +38,7 @@ func TestDirectoryNamesBadRows(t *testing.T) {
 		"person,group,Group\n":                 "first row",
 		"person,group\nalice,tax\nbob\n":       "line 3 has 1 fields",
 		"person,group\nalice,tax, EU\n":        "line 2 has 3 fields",
-		"person,group\n,tax\n":                 "line 2: invalid argument: person name",
+		"person,group\n,tax\nbob,tax\n":        "line 2 has no person",
 		"person,group\nalice,a/b\n":            "line 2: invalid argument: group name",
 		"person,group\nzo\xeb,tax\n":           "invalid UTF-8",
 		"person,group\nalice,tax\nbob,\"tax\n": "line 3",

@@ -1,13 +1,14 @@
 package member
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -52,7 +53,7 @@ type DisableOptions struct {
 	// Device is a name or fingerprint. If it is empty, all devices are disabled and all invitations closed.
 	Device string
 	// KeptDevices are names or fingerprints. The other devices that Device has enrolled, directly or not, are
-	// disabled with it, except the caller's.
+	// disabled with it, except the caller's. If Device is disabled already, they stay, and the call fails.
 	KeptDevices []string
 }
 
@@ -77,6 +78,9 @@ func (m *Manager) Disable(ctx context.Context, memberName string, options Disabl
 		if err != nil {
 			return disabled, err
 		}
+		if options.Device != "" && slices.ContainsFunc(found.devices, func(d foundDevice) bool { return !d.IsDisabled }) {
+			found.devices = slices.DeleteFunc(found.devices, func(d foundDevice) bool { return d.IsDisabled }) // They are earlier namesakes.
+		}
 		devices, remainderErr := removeAmbiguousDevices(selected, found.devices)
 		if found.isClusterAdministrator {
 			remainderErr = errors.Join(remainderErr, errcode.New(errcode.Exists,
@@ -87,7 +91,7 @@ func (m *Manager) Disable(ctx context.Context, memberName string, options Disabl
 		}
 		if options.Device != "" {
 			disabled, err := m.disableWithDescendants(ctx, memberName, devices, options.KeptDevices)
-			return disabled, cmp.Or(err, remainderErr)
+			return disabled, errors.Join(err, remainderErr)
 		}
 		if err := m.disableDevices(ctx, &wire.DisableDevicesRequest{MemberName: memberName, IsWholePerson: true}, devices); err != nil {
 			return disabled, err
@@ -153,8 +157,13 @@ func (m *Manager) disableWithDescendants(ctx context.Context, memberName string,
 		}
 		request.KeptDeviceKeys = append(request.KeptDeviceKeys, matching[0].Key[:])
 	}
-	if err := m.disableDevices(ctx, request, devices); err != nil {
+	// The descendants of a device that is disabled already were kept on purpose.
+	enabled := slices.DeleteFunc(slices.Clone(devices), func(d keyring.Device) bool { return d.IsDisabled })
+	if err := m.disableDevices(ctx, request, enabled); err != nil {
 		return nil, err
+	}
+	if len(enabled) == 0 {
+		return devices, m.checkDescendantsKept(ctx, request, devices)
 	}
 	after, err := m.describeEnrolledDevices(ctx, memberName)
 	for _, device := range after {
@@ -164,6 +173,30 @@ func (m *Manager) disableWithDescendants(ctx context.Context, memberName string,
 		}
 	}
 	return devices, err
+}
+
+// checkDescendantsKept fails for each enabled device that one of ancestors has enrolled, directly or not, unless request
+// keeps it. A thief can have enrolled it, and then disabled its ancestor.
+func (m *Manager) checkDescendantsKept(ctx context.Context, request *wire.DisableDevicesRequest, ancestors []keyring.Device) error {
+	stored, err := session.CallCluster(ctx, m.client, wire.GetPerson, &wire.GetPersonRequest{Name: request.MemberName})
+	if errors.Is(err, errcode.NotFound) {
+		return nil
+	}
+	isSuspect := map[string]bool{}
+	for _, ancestor := range ancestors {
+		isSuspect[string(ancestor.Key[:])] = true
+	}
+	for _, device := range stored.GetDevices() {
+		enrolment, _ := chain.DecodeApproval(device.Approval)
+		isKept := slices.ContainsFunc(request.KeptDeviceKeys, func(key []byte) bool { return bytes.Equal(key, enrolment.GetDeviceKey()) })
+		if !isSuspect[string(enrolment.GetSigner())] || isKept {
+			continue
+		}
+		if isSuspect[string(enrolment.DeviceKey)] = true; !device.IsDisabled {
+			err = errors.Join(err, errcode.New(errcode.Exists, "the device was disabled already, and device %q, which descends from it, stays enabled; disable that too, or name it with --keep", enrolment.DeviceName))
+		}
+	}
+	return err
 }
 
 // describeEnrolledDevices verifies nothing, because an operator has no root key.

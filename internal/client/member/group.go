@@ -30,9 +30,20 @@ func ValidateGroupName(group string) error {
 
 // CreateGroup creates a group whose administrators are this device and the recovery identity.
 func (m *Manager) CreateGroup(ctx context.Context, group string) error {
-	if err := errors.Join(ValidateGroupName(group), m.requireFeatureLevel3(ctx)); err != nil {
+	if err := ValidateGroupName(group); err != nil {
 		return err
 	}
+	existing, err := m.ListGroups(ctx)
+	if err == nil {
+		err = newSpellings(existing).check("group", strings.TrimPrefix(group, chain.GroupPrefix))
+	}
+	if err != nil {
+		return err
+	}
+	return m.storeNewGroup(ctx, group)
+}
+
+func (m *Manager) storeNewGroup(ctx context.Context, group string) error {
 	volume, err := keyring.Create(getKeyringName(group), m.client.Config().Identity, m.client.Config().Trust)
 	if err != nil {
 		return err
@@ -140,7 +151,7 @@ func (m *Manager) GrantGroup(ctx context.Context, volume, group string, role wir
 		return err
 	}
 	name, isExpanded := getKeyringName(group), false
-	err := m.grantOrSetRole(ctx, volume, name, role, func(current *keyring.Keyring) error {
+	err := m.grantOrReplace(ctx, volume, func(current *keyring.Keyring) error {
 		granted, err := m.fetchRenewedGroup(ctx, name)
 		if err == nil {
 			err = current.CheckGroupHead(granted)
@@ -152,14 +163,25 @@ func (m *Manager) GrantGroup(ctx context.Context, volume, group string, role wir
 		if err != nil {
 			return err
 		}
-		isExpanded = chain.GetGroupEpoch(member.Grant) == 0
-		_, err = session.CallCluster(ctx, m.client, wire.AddMembers, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}})
+		if _, err := session.CallCluster(ctx, m.client, wire.AddMembers, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}}); err != nil {
+			return err
+		}
+		isExpanded, err = m.isGroupExpanded(ctx, current, granted.Key())
 		return err
+	}, func() error {
+		return m.replaceApprovals(ctx, volume, &revocation{selection: selection{memberName: name}}, role, nil)
 	})
 	if err != nil || !isExpanded {
 		return err
 	}
-	return m.RotateKey(ctx, volume)
+	return m.RotateKey(ctx, volume) // The servers refuse an epoch that leaves a device of the group without the key.
+}
+
+// isGroupExpanded reads the stored grant of a group that is a member, which can be that of an interrupted GrantGroup.
+func (m *Manager) isGroupExpanded(ctx context.Context, current *keyring.Keyring, groupKey keyring.VerifyingKey) (bool, error) {
+	request := &wire.ListMembersRequest{Volume: current.VolumeID(), KeyEpoch: current.Epoch(), PageToken: groupKey[:], IncludeGrants: true}
+	page, err := session.CallCluster(ctx, m.client, wire.ListMembers, request)
+	return len(page.GetMembers()) == 0 || chain.GetGroupEpoch(page.Members[0].Grant) == 0, err
 }
 
 // getPeople returns the people with the given names, and fails unless each is enabled.
@@ -177,17 +199,27 @@ func (m *Manager) getPeople(ctx context.Context, names []string) ([]*keyring.Per
 // AddToGroup makes people members of a group, or with isAdministrator its administrators. It changes nothing unless all
 // are enrolled, and demotes nobody.
 func (m *Manager) AddToGroup(ctx context.Context, group string, names []string, isAdministrator bool) error {
+	if err := m.addPeople(ctx, group, names, isAdministrator); err != nil {
+		return err
+	}
+	return m.checkPeopleAccess(ctx, getKeyringName(group), names...)
+}
+
+func (m *Manager) addPeople(ctx context.Context, group string, names []string, isAdministrator bool) error {
 	name, names := getKeyringName(group), slices.Compact(slices.Sorted(slices.Values(names)))
 	var devices []keyring.Device
 	var groupKey keyring.VerifyingKey
+	var separateRoles map[string]wire.Role // of the people whose approvals may have to be replaced
 	err := m.changeKeyring(ctx, name, func(current *keyring.Keyring) error {
 		people, err := m.getPeople(ctx, names)
 		if err != nil {
 			return err
 		}
-		devices, groupKey = nil, current.GroupKey()
+		devices, groupKey, separateRoles = nil, current.GroupKey(), map[string]wire.Role{}
 		for _, person := range people {
-			devices = append(devices, person.ListEnabledDevices(wire.Role_WRITER)...)
+			if devices = append(devices, person.ListEnabledDevices(wire.Role_WRITER)...); isAdministrator {
+				separateRoles[person.Name] = wire.Role_ADMIN
+			}
 		}
 		if isAdministrator {
 			return nil
@@ -199,11 +231,17 @@ func (m *Manager) AddToGroup(ctx context.Context, group string, names []string, 
 		if err != nil {
 			return err
 		}
-		administrators := listNames(members, wire.Role_ADMIN)
-		return m.addDevices(ctx, current, slices.DeleteFunc(slices.Clone(devices), func(d keyring.Device) bool { return administrators[d.MemberName] }))
+		for _, d := range members {
+			if _, isNamed := slices.BinarySearch(names, d.MemberName); isNamed && !d.IsDisabled && (d.Role != wire.Role_WRITER || !d.IsPerson) {
+				separateRoles[d.MemberName] = max(separateRoles[d.MemberName], d.Role, wire.Role_WRITER)
+			}
+		}
+		return m.addDevices(ctx, current, slices.DeleteFunc(slices.Clone(devices), func(d keyring.Device) bool { return separateRoles[d.MemberName] != wire.Role_NONE }))
 	})
-	for index := 0; err == nil && isAdministrator && index < len(names); index++ {
-		err = m.GrantPerson(ctx, name, names[index], wire.Role_ADMIN)
+	for _, person := range names {
+		if role := separateRoles[person]; err == nil && role != wire.Role_NONE {
+			err = m.approvePersonDevices(ctx, name, person, role)
+		}
 	}
 	if err != nil {
 		return err
@@ -245,6 +283,16 @@ func (m *Manager) addExpandedGrants(ctx context.Context, groupKey keyring.Verify
 // RemoveFromGroup removes all devices of the names in one epoch. When it returns, no server accepts data under a key
 // that they hold through the group. It changes nothing unless each is a member.
 func (m *Manager) RemoveFromGroup(ctx context.Context, group string, names []string) error {
+	if err := m.removePeople(ctx, group, names); err != nil {
+		return err
+	}
+	if err := m.checkPeopleAccess(ctx, getKeyringName(group), names...); err != nil {
+		return fmt.Errorf("the people are removed, but: %w", err)
+	}
+	return nil
+}
+
+func (m *Manager) removePeople(ctx context.Context, group string, names []string) error {
 	if err := m.requireFeatureLevel3(ctx); err != nil {
 		return err
 	}

@@ -268,16 +268,36 @@ func (s selection) assignRole(role wire.Role) func(keyring.Device) wire.Role {
 }
 
 // SetRole changes the role of a member's device, or of all if device is empty, and starts a key epoch.
-// If a selected invitation offers a higher role, it cancels the invitations that Revoke would.
+// If a selected invitation offers a higher role, it cancels the invitations that Revoke would. It fails, after all of
+// that, if a group gives the member a higher role.
 func (m *Manager) SetRole(ctx context.Context, volume, memberName, device string, role wire.Role) error {
 	r := &revocation{selection: selection{memberName, device}}
+	if err := m.replaceApprovals(ctx, volume, r, role, nil); err != nil {
+		return err
+	}
+	return m.checkNoGroupAccess(ctx, r.groups, r.selection)
+}
+
+// replaceApprovals starts an epoch in which the selected devices have role, and personDevices are approved as their
+// person's. It sets r.groups to those with a higher role.
+func (m *Manager) replaceApprovals(ctx context.Context, volume string, r *revocation, role wire.Role, personDevices []keyring.Device) error {
 	err := m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
-		return m.startNextEpoch(ctx, volume, known, func(devices []keyring.Device) error {
-			if err := r.check(volume, devices); err != nil {
-				return err
-			}
-			return m.cancelInvitationsAbove(ctx, volume, known, r, role)
-		}, r.assignRole(role))
+		current, devices, err := m.listDevices(ctx, volume, known, true)
+		if err != nil {
+			return err
+		}
+		if err := r.check(volume, devices); err != nil {
+			return err
+		}
+		if err := m.cancelInvitationsAbove(ctx, volume, known, r, role); err != nil {
+			return err
+		}
+		r.groups = slices.DeleteFunc(slices.Clone(devices), func(d keyring.Device) bool { return !d.IsGroup || d.Role <= role })
+		rotation := keyring.NewRotation()
+		for _, device := range personDevices {
+			rotation.PersonKeys = append(rotation.PersonKeys, device.Key)
+		}
+		return m.rotateKey(ctx, volume, current, rotation, devices, r.assignRole(role))
 	})
 	return r.reportCancellation(err)
 }

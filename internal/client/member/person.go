@@ -72,7 +72,7 @@ func (m *Manager) InvitePerson(ctx context.Context, name string, lifetime time.D
 }
 
 // ApprovePerson enrols the device with the given fingerprint, which has redeemed an invitation for name. On another
-// device of that person, it also gives it the same access. It can be repeated.
+// device of that person, it also gives it the same access, and fails if it cannot. It can be repeated.
 func (m *Manager) ApprovePerson(ctx context.Context, name string, fingerprint keyring.Fingerprint) (keyring.Device, error) {
 	hasFingerprint := func(device keyring.Device) bool { return device.Fingerprint() == fingerprint }
 	person, err := m.findPerson(ctx, name)
@@ -97,6 +97,9 @@ func (m *Manager) ApprovePerson(ctx context.Context, name string, fingerprint ke
 	}
 	if err := m.shareAccess(ctx, device); err != nil {
 		return device, fmt.Errorf("the device is enrolled, but lacks some of this one's access; repeat the command: %w", err)
+	}
+	if err := m.checkPeopleAccess(ctx, "", name); err != nil {
+		return device, fmt.Errorf("the device is enrolled, but: %w", err)
 	}
 	return device, nil
 }
@@ -136,6 +139,11 @@ func (m *Manager) enrolDevice(ctx context.Context, person *keyring.Person, devic
 func (m *Manager) shareAccess(ctx context.Context, device keyring.Device) error {
 	ownKey := m.client.Config().Identity.VerifyingKey()
 	err := m.visitMissingGrants(ctx, &wire.ListMissingGrantsRequest{DeviceKey: device.Key[:], ApprovedDeviceKey: ownKey[:]}, func(current *keyring.Keyring, ownApproval []byte) error {
+		if own, _ := chain.DecodeApproval(ownApproval); !own.GetIsPerson() { // It is for one device, so only an administrator can add another.
+			invited := device
+			invited.Role, invited.IsPerson = wire.Role_ADMIN, false
+			return m.addDevices(ctx, current, []keyring.Device{invited})
+		}
 		member, err := current.ApproveOwnDevice(device, ownApproval)
 		if err == nil {
 			_, err = session.CallCluster(ctx, m.client, wire.AddMembers, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}, IsOwnPerson: true})
@@ -180,21 +188,33 @@ func (m *Manager) visitMissingGrants(ctx context.Context, request *wire.ListMiss
 
 // GrantPerson gives each device of a person role in a volume or group, which changes the role of a member.
 func (m *Manager) GrantPerson(ctx context.Context, volume, name string, role wire.Role) error {
-	return m.grantOrSetRole(ctx, volume, name, role, func(current *keyring.Keyring) error {
+	if err := m.approvePersonDevices(ctx, volume, name, role); err != nil {
+		return err
+	}
+	return m.checkPeopleAccess(ctx, volume, name)
+}
+
+// approvePersonDevices also replaces the approvals that are for single devices.
+func (m *Manager) approvePersonDevices(ctx context.Context, volume, name string, role wire.Role) error {
+	var devices []keyring.Device
+	return m.grantOrReplace(ctx, volume, func(current *keyring.Keyring) error {
 		person, err := m.getEnabledPerson(ctx, name)
 		if err != nil {
 			return err
 		}
-		return m.addDevices(ctx, current, person.ListEnabledDevices(role))
+		devices = person.ListEnabledDevices(role)
+		return m.addDevices(ctx, current, devices)
+	}, func() error {
+		return m.replaceApprovals(ctx, volume, &revocation{selection: selection{memberName: name}}, role, devices)
 	})
 }
 
-// grantOrSetRole calls grant, and if the member has another role, again after it has changed that.
-func (m *Manager) grantOrSetRole(ctx context.Context, volume, memberName string, role wire.Role, grant func(*keyring.Keyring) error) error {
+// grantOrReplace calls grant and, if the member has another approval, again after replace.
+func (m *Manager) grantOrReplace(ctx context.Context, volume string, grant func(*keyring.Keyring) error, replace func() error) error {
 	if err := m.changeKeyring(ctx, volume, grant); !errors.Is(err, errcode.Exists) {
 		return err
 	}
-	if err := m.SetRole(ctx, volume, memberName, "", role); err != nil {
+	if err := replace(); err != nil {
 		return err
 	}
 	return m.changeKeyring(ctx, volume, grant)

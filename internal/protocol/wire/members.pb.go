@@ -395,7 +395,7 @@ func (x *ListInvitationsResponse) GetNextPageToken() []byte {
 }
 
 // AddMembersRequest adds devices in the current epoch, and closes the invitations that they redeemed.
-// It fails with Exists if a device has another name or role already.
+// It fails with Exists if a device has another name or role already, or an approval that lacks the new one's is_person.
 type AddMembersRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -1102,10 +1102,13 @@ func (x *FindDevicesResponse) GetVolumeCount() uint32 {
 // SessionRecordQuery asks a shard, linearizably, which of the sessions have a lock, pin or hold in the volume.
 // The response is the query with only those sessions.
 type SessionRecordQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Volume        uint64                 `protobuf:"fixed64,2,opt,name=volume,proto3" json:"volume,omitempty"`
-	Sessions      []uint64               `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// From feature level 4 on, 0 stands for every volume.
+	Volume   uint64   `protobuf:"fixed64,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	Sessions []uint64 `protobuf:"varint,3,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	// In the response for every volume: the volume of each element of sessions, which can repeat.
+	Volumes       []uint64 `protobuf:"fixed64,4,rep,packed,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1160,13 @@ func (x *SessionRecordQuery) GetVolume() uint64 {
 func (x *SessionRecordQuery) GetSessions() []uint64 {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *SessionRecordQuery) GetVolumes() []uint64 {
+	if x != nil {
+		return x.Volumes
 	}
 	return nil
 }
@@ -1503,8 +1513,10 @@ type MemberCommand struct {
 	AddGrants       *AddGrantsRequest       `protobuf:"bytes,95,opt,name=add_grants,json=addGrants,proto3" json:"add_grants,omitempty"`
 	SetCreatorGrant *SetCreatorGrantRequest `protobuf:"bytes,96,opt,name=set_creator_grant,json=setCreatorGrant,proto3" json:"set_creator_grant,omitempty"`
 	RestorePeople   *PeoplePage             `protobuf:"bytes,110,opt,name=restore_people,json=restorePeople,proto3" json:"restore_people,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With add_grants, from feature level 4 on: a device gets its grant even if it has the key through a group, which it can leave.
+	IgnoresGroupGrants bool `protobuf:"varint,111,opt,name=ignores_group_grants,json=ignoresGroupGrants,proto3" json:"ignores_group_grants,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberCommand) Reset() {
@@ -1654,6 +1666,13 @@ func (x *MemberCommand) GetRestorePeople() *PeoplePage {
 		return x.RestorePeople
 	}
 	return nil
+}
+
+func (x *MemberCommand) GetIgnoresGroupGrants() bool {
+	if x != nil {
+		return x.IgnoresGroupGrants
+	}
+	return false
 }
 
 // FollowAccessCommand is a shard's command. It applies entries of the access log.
@@ -2017,11 +2036,12 @@ const file_members_proto_rawDesc = "" +
 	"deviceKeys\"[\n" +
 	"\x13FindDevicesResponse\x12!\n" +
 	"\fvolume_names\x18\x01 \x03(\tR\vvolumeNames\x12!\n" +
-	"\fvolume_count\x18\x02 \x01(\rR\vvolumeCount\"^\n" +
+	"\fvolume_count\x18\x02 \x01(\rR\vvolumeCount\"x\n" +
 	"\x12SessionRecordQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1a\n" +
-	"\bsessions\x18\x03 \x03(\x04R\bsessions\"\xf9\x01\n" +
+	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x18\n" +
+	"\avolumes\x18\x04 \x03(\x06R\avolumes\"\xf9\x01\n" +
 	"\fAccessChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1b\n" +
@@ -2054,7 +2074,7 @@ const file_members_proto_rawDesc = "" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
-	"\x0e_session_owner\"\xd1\b\n" +
+	"\x0e_session_owner\"\x83\t\n" +
 	"\rMemberCommand\x12@\n" +
 	"\x11create_invitation\x18\x01 \x01(\v2\x13.blindfs.InvitationR\x10createInvitation\x12M\n" +
 	"\x11redeem_invitation\x18\x02 \x01(\v2 .blindfs.RedeemInvitationRequestR\x10redeemInvitation\x12G\n" +
@@ -2076,7 +2096,8 @@ const file_members_proto_rawDesc = "" +
 	"\n" +
 	"add_grants\x18_ \x01(\v2\x19.blindfs.AddGrantsRequestR\taddGrants\x12K\n" +
 	"\x11set_creator_grant\x18` \x01(\v2\x1f.blindfs.SetCreatorGrantRequestR\x0fsetCreatorGrant\x12:\n" +
-	"\x0erestore_people\x18n \x01(\v2\x13.blindfs.PeoplePageR\rrestorePeople\"F\n" +
+	"\x0erestore_people\x18n \x01(\v2\x13.blindfs.PeoplePageR\rrestorePeople\x120\n" +
+	"\x14ignores_group_grants\x18o \x01(\bR\x12ignoresGroupGrants\"F\n" +
 	"\x13FollowAccessCommand\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\"^\n" +
 	"\x12PurgeVolumeCommand\x12\x18\n" +

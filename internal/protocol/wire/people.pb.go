@@ -414,7 +414,8 @@ type ListMissingGrantsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	DeviceKey []byte                 `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// If it is set: the keyrings in which this device of the same person has an approval with is_person, and the first none.
-	// Otherwise: the volumes in which the device has a role through a group, but no grant.
+	// Otherwise: the volumes in which the device has a role through an expanded group, but no grant. From feature level 4 on,
+	// an administrator's approval counts without is_person, and a grant to another group of the device does not.
 	ApprovedDeviceKey []byte `protobuf:"bytes,2,opt,name=approved_device_key,json=approvedDeviceKey,proto3" json:"approved_device_key,omitempty"`
 	// The last name of the previous page.
 	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
@@ -527,6 +528,193 @@ func (x *ListMissingGrantsResponse) GetVolumes() []*ListMissingGrantsResponse_Vo
 	return nil
 }
 
+// FindAccessGapsRequest finds the enabled devices that lack some of their person's access. It needs feature level 4.
+type FindAccessGapsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	People []string               `protobuf:"bytes,1,rep,name=people,proto3" json:"people,omitempty"`
+	// Unless it is empty: only this volume, or this group and the keys of its volumes. A member can ask about its own person,
+	// and about a keyring that it administers.
+	Keyring       string `protobuf:"bytes,2,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccessGapsRequest) Reset() {
+	*x = FindAccessGapsRequest{}
+	mi := &file_people_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccessGapsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccessGapsRequest) ProtoMessage() {}
+
+func (x *FindAccessGapsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccessGapsRequest.ProtoReflect.Descriptor instead.
+func (*FindAccessGapsRequest) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindAccessGapsRequest) GetPeople() []string {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
+func (x *FindAccessGapsRequest) GetKeyring() string {
+	if x != nil {
+		return x.Keyring
+	}
+	return ""
+}
+
+// AccessGap is a device with a lower role than another of its person or, if the roles are equal, without the volume's key.
+type AccessGap struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Person     string                 `protobuf:"bytes,1,opt,name=person,proto3" json:"person,omitempty"`
+	DeviceName string                 `protobuf:"bytes,2,opt,name=device_name,json=deviceName,proto3" json:"device_name,omitempty"`
+	// A volume or group.
+	Keyring       string `protobuf:"bytes,3,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	Role          Role   `protobuf:"varint,4,opt,name=role,proto3,enum=blindfs.Role" json:"role,omitempty"`
+	ExpectedRole  Role   `protobuf:"varint,5,opt,name=expected_role,json=expectedRole,proto3,enum=blindfs.Role" json:"expected_role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessGap) Reset() {
+	*x = AccessGap{}
+	mi := &file_people_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessGap) ProtoMessage() {}
+
+func (x *AccessGap) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessGap.ProtoReflect.Descriptor instead.
+func (*AccessGap) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AccessGap) GetPerson() string {
+	if x != nil {
+		return x.Person
+	}
+	return ""
+}
+
+func (x *AccessGap) GetDeviceName() string {
+	if x != nil {
+		return x.DeviceName
+	}
+	return ""
+}
+
+func (x *AccessGap) GetKeyring() string {
+	if x != nil {
+		return x.Keyring
+	}
+	return ""
+}
+
+func (x *AccessGap) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_NONE
+}
+
+func (x *AccessGap) GetExpectedRole() Role {
+	if x != nil {
+		return x.ExpectedRole
+	}
+	return Role_NONE
+}
+
+type FindAccessGapsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first gaps of each person that the response covers.
+	Gaps []*AccessGap `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The number of the request's first people that it covers.
+	PersonCount   uint32 `protobuf:"varint,2,opt,name=person_count,json=personCount,proto3" json:"person_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccessGapsResponse) Reset() {
+	*x = FindAccessGapsResponse{}
+	mi := &file_people_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccessGapsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccessGapsResponse) ProtoMessage() {}
+
+func (x *FindAccessGapsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_people_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccessGapsResponse.ProtoReflect.Descriptor instead.
+func (*FindAccessGapsResponse) Descriptor() ([]byte, []int) {
+	return file_people_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindAccessGapsResponse) GetGaps() []*AccessGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *FindAccessGapsResponse) GetPersonCount() uint32 {
+	if x != nil {
+		return x.PersonCount
+	}
+	return 0
+}
+
 // AddGrantsRequest gives the current key to devices that have a role through a group.
 type AddGrantsRequest struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
@@ -539,7 +727,7 @@ type AddGrantsRequest struct {
 
 func (x *AddGrantsRequest) Reset() {
 	*x = AddGrantsRequest{}
-	mi := &file_people_proto_msgTypes[8]
+	mi := &file_people_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +739,7 @@ func (x *AddGrantsRequest) String() string {
 func (*AddGrantsRequest) ProtoMessage() {}
 
 func (x *AddGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[8]
+	mi := &file_people_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +752,7 @@ func (x *AddGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGrantsRequest.ProtoReflect.Descriptor instead.
 func (*AddGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{8}
+	return file_people_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddGrantsRequest) GetVolume() uint64 {
@@ -601,7 +789,7 @@ type CreatorGrant struct {
 
 func (x *CreatorGrant) Reset() {
 	*x = CreatorGrant{}
-	mi := &file_people_proto_msgTypes[9]
+	mi := &file_people_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +801,7 @@ func (x *CreatorGrant) String() string {
 func (*CreatorGrant) ProtoMessage() {}
 
 func (x *CreatorGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[9]
+	mi := &file_people_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +814,7 @@ func (x *CreatorGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatorGrant.ProtoReflect.Descriptor instead.
 func (*CreatorGrant) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{9}
+	return file_people_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreatorGrant) GetApprovals() [][]byte {
@@ -654,7 +842,7 @@ type SetCreatorGrantRequest struct {
 
 func (x *SetCreatorGrantRequest) Reset() {
 	*x = SetCreatorGrantRequest{}
-	mi := &file_people_proto_msgTypes[10]
+	mi := &file_people_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +854,7 @@ func (x *SetCreatorGrantRequest) String() string {
 func (*SetCreatorGrantRequest) ProtoMessage() {}
 
 func (x *SetCreatorGrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[10]
+	mi := &file_people_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +867,7 @@ func (x *SetCreatorGrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCreatorGrantRequest.ProtoReflect.Descriptor instead.
 func (*SetCreatorGrantRequest) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{10}
+	return file_people_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetCreatorGrantRequest) GetGroup() uint64 {
@@ -711,7 +899,7 @@ type PeoplePage struct {
 
 func (x *PeoplePage) Reset() {
 	*x = PeoplePage{}
-	mi := &file_people_proto_msgTypes[11]
+	mi := &file_people_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +911,7 @@ func (x *PeoplePage) String() string {
 func (*PeoplePage) ProtoMessage() {}
 
 func (x *PeoplePage) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[11]
+	mi := &file_people_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +924,7 @@ func (x *PeoplePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeoplePage.ProtoReflect.Descriptor instead.
 func (*PeoplePage) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{11}
+	return file_people_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeoplePage) GetPeople() []*Person {
@@ -770,7 +958,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_people_proto_msgTypes[12]
+	mi := &file_people_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +970,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[12]
+	mi := &file_people_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +983,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{12}
+	return file_people_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PageRequest) GetPageToken() []byte {
@@ -815,7 +1003,7 @@ type RestorePeopleResponse struct {
 
 func (x *RestorePeopleResponse) Reset() {
 	*x = RestorePeopleResponse{}
-	mi := &file_people_proto_msgTypes[13]
+	mi := &file_people_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1015,7 @@ func (x *RestorePeopleResponse) String() string {
 func (*RestorePeopleResponse) ProtoMessage() {}
 
 func (x *RestorePeopleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[13]
+	mi := &file_people_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1028,7 @@ func (x *RestorePeopleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePeopleResponse.ProtoReflect.Descriptor instead.
 func (*RestorePeopleResponse) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{13}
+	return file_people_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestorePeopleResponse) GetConflictingNames() []string {
@@ -861,7 +1049,7 @@ type ListConnectedDevicesResponse struct {
 
 func (x *ListConnectedDevicesResponse) Reset() {
 	*x = ListConnectedDevicesResponse{}
-	mi := &file_people_proto_msgTypes[14]
+	mi := &file_people_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1061,7 @@ func (x *ListConnectedDevicesResponse) String() string {
 func (*ListConnectedDevicesResponse) ProtoMessage() {}
 
 func (x *ListConnectedDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[14]
+	mi := &file_people_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1074,7 @@ func (x *ListConnectedDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConnectedDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListConnectedDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{14}
+	return file_people_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListConnectedDevicesResponse) GetDevices() []*ListConnectedDevicesResponse_Device {
@@ -919,7 +1107,7 @@ type FindMemberDevicesResponse_Device struct {
 
 func (x *FindMemberDevicesResponse_Device) Reset() {
 	*x = FindMemberDevicesResponse_Device{}
-	mi := &file_people_proto_msgTypes[15]
+	mi := &file_people_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1119,7 @@ func (x *FindMemberDevicesResponse_Device) String() string {
 func (*FindMemberDevicesResponse_Device) ProtoMessage() {}
 
 func (x *FindMemberDevicesResponse_Device) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[15]
+	mi := &file_people_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1188,7 @@ type ListMissingGrantsResponse_Volume struct {
 
 func (x *ListMissingGrantsResponse_Volume) Reset() {
 	*x = ListMissingGrantsResponse_Volume{}
-	mi := &file_people_proto_msgTypes[16]
+	mi := &file_people_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1200,7 @@ func (x *ListMissingGrantsResponse_Volume) String() string {
 func (*ListMissingGrantsResponse_Volume) ProtoMessage() {}
 
 func (x *ListMissingGrantsResponse_Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[16]
+	mi := &file_people_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1240,7 @@ type AddGrantsRequest_Grant struct {
 
 func (x *AddGrantsRequest_Grant) Reset() {
 	*x = AddGrantsRequest_Grant{}
-	mi := &file_people_proto_msgTypes[17]
+	mi := &file_people_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1252,7 @@ func (x *AddGrantsRequest_Grant) String() string {
 func (*AddGrantsRequest_Grant) ProtoMessage() {}
 
 func (x *AddGrantsRequest_Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[17]
+	mi := &file_people_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1265,7 @@ func (x *AddGrantsRequest_Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGrantsRequest_Grant.ProtoReflect.Descriptor instead.
 func (*AddGrantsRequest_Grant) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{8, 0}
+	return file_people_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *AddGrantsRequest_Grant) GetDeviceKey() []byte {
@@ -1108,7 +1296,7 @@ type ListConnectedDevicesResponse_Device struct {
 
 func (x *ListConnectedDevicesResponse_Device) Reset() {
 	*x = ListConnectedDevicesResponse_Device{}
-	mi := &file_people_proto_msgTypes[18]
+	mi := &file_people_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1308,7 @@ func (x *ListConnectedDevicesResponse_Device) String() string {
 func (*ListConnectedDevicesResponse_Device) ProtoMessage() {}
 
 func (x *ListConnectedDevicesResponse_Device) ProtoReflect() protoreflect.Message {
-	mi := &file_people_proto_msgTypes[18]
+	mi := &file_people_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1321,7 @@ func (x *ListConnectedDevicesResponse_Device) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ListConnectedDevicesResponse_Device.ProtoReflect.Descriptor instead.
 func (*ListConnectedDevicesResponse_Device) Descriptor() ([]byte, []int) {
-	return file_people_proto_rawDescGZIP(), []int{14, 0}
+	return file_people_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ListConnectedDevicesResponse_Device) GetPrincipal() string {
@@ -1218,7 +1406,20 @@ const file_people_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2).blindfs.ListMissingGrantsResponse.VolumeR\avolumes\x1a8\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bapproval\x18\x02 \x01(\fR\bapproval\"\xbe\x01\n" +
+	"\bapproval\x18\x02 \x01(\fR\bapproval\"I\n" +
+	"\x15FindAccessGapsRequest\x12\x16\n" +
+	"\x06people\x18\x01 \x03(\tR\x06people\x12\x18\n" +
+	"\akeyring\x18\x02 \x01(\tR\akeyring\"\xb5\x01\n" +
+	"\tAccessGap\x12\x16\n" +
+	"\x06person\x18\x01 \x01(\tR\x06person\x12\x1f\n" +
+	"\vdevice_name\x18\x02 \x01(\tR\n" +
+	"deviceName\x12\x18\n" +
+	"\akeyring\x18\x03 \x01(\tR\akeyring\x12!\n" +
+	"\x04role\x18\x04 \x01(\x0e2\r.blindfs.RoleR\x04role\x122\n" +
+	"\rexpected_role\x18\x05 \x01(\x0e2\r.blindfs.RoleR\fexpectedRole\"c\n" +
+	"\x16FindAccessGapsResponse\x12&\n" +
+	"\x04gaps\x18\x01 \x03(\v2\x12.blindfs.AccessGapR\x04gaps\x12!\n" +
+	"\fperson_count\x18\x02 \x01(\rR\vpersonCount\"\xbe\x01\n" +
 	"\x10AddGrantsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1b\n" +
 	"\tkey_epoch\x18\x02 \x01(\rR\bkeyEpoch\x127\n" +
@@ -1266,7 +1467,7 @@ func file_people_proto_rawDescGZIP() []byte {
 	return file_people_proto_rawDescData
 }
 
-var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_people_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_people_proto_goTypes = []any{
 	(*FindMemberDevicesRequest)(nil),            // 0: blindfs.FindMemberDevicesRequest
 	(*FindMemberDevicesResponse)(nil),           // 1: blindfs.FindMemberDevicesResponse
@@ -1276,34 +1477,41 @@ var file_people_proto_goTypes = []any{
 	(*EnrolDeviceRequest)(nil),                  // 5: blindfs.EnrolDeviceRequest
 	(*ListMissingGrantsRequest)(nil),            // 6: blindfs.ListMissingGrantsRequest
 	(*ListMissingGrantsResponse)(nil),           // 7: blindfs.ListMissingGrantsResponse
-	(*AddGrantsRequest)(nil),                    // 8: blindfs.AddGrantsRequest
-	(*CreatorGrant)(nil),                        // 9: blindfs.CreatorGrant
-	(*SetCreatorGrantRequest)(nil),              // 10: blindfs.SetCreatorGrantRequest
-	(*PeoplePage)(nil),                          // 11: blindfs.PeoplePage
-	(*PageRequest)(nil),                         // 12: blindfs.PageRequest
-	(*RestorePeopleResponse)(nil),               // 13: blindfs.RestorePeopleResponse
-	(*ListConnectedDevicesResponse)(nil),        // 14: blindfs.ListConnectedDevicesResponse
-	(*FindMemberDevicesResponse_Device)(nil),    // 15: blindfs.FindMemberDevicesResponse.Device
-	(*ListMissingGrantsResponse_Volume)(nil),    // 16: blindfs.ListMissingGrantsResponse.Volume
-	(*AddGrantsRequest_Grant)(nil),              // 17: blindfs.AddGrantsRequest.Grant
-	(*ListConnectedDevicesResponse_Device)(nil), // 18: blindfs.ListConnectedDevicesResponse.Device
-	(*Member)(nil),                              // 19: blindfs.Member
+	(*FindAccessGapsRequest)(nil),               // 8: blindfs.FindAccessGapsRequest
+	(*AccessGap)(nil),                           // 9: blindfs.AccessGap
+	(*FindAccessGapsResponse)(nil),              // 10: blindfs.FindAccessGapsResponse
+	(*AddGrantsRequest)(nil),                    // 11: blindfs.AddGrantsRequest
+	(*CreatorGrant)(nil),                        // 12: blindfs.CreatorGrant
+	(*SetCreatorGrantRequest)(nil),              // 13: blindfs.SetCreatorGrantRequest
+	(*PeoplePage)(nil),                          // 14: blindfs.PeoplePage
+	(*PageRequest)(nil),                         // 15: blindfs.PageRequest
+	(*RestorePeopleResponse)(nil),               // 16: blindfs.RestorePeopleResponse
+	(*ListConnectedDevicesResponse)(nil),        // 17: blindfs.ListConnectedDevicesResponse
+	(*FindMemberDevicesResponse_Device)(nil),    // 18: blindfs.FindMemberDevicesResponse.Device
+	(*ListMissingGrantsResponse_Volume)(nil),    // 19: blindfs.ListMissingGrantsResponse.Volume
+	(*AddGrantsRequest_Grant)(nil),              // 20: blindfs.AddGrantsRequest.Grant
+	(*ListConnectedDevicesResponse_Device)(nil), // 21: blindfs.ListConnectedDevicesResponse.Device
+	(*Member)(nil),                              // 22: blindfs.Member
+	(Role)(0),                                   // 23: blindfs.Role
 }
 var file_people_proto_depIdxs = []int32{
-	15, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	15, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
-	19, // 2: blindfs.Person.devices:type_name -> blindfs.Member
-	19, // 3: blindfs.EnrolDeviceRequest.device:type_name -> blindfs.Member
-	16, // 4: blindfs.ListMissingGrantsResponse.volumes:type_name -> blindfs.ListMissingGrantsResponse.Volume
-	17, // 5: blindfs.AddGrantsRequest.grants:type_name -> blindfs.AddGrantsRequest.Grant
-	9,  // 6: blindfs.SetCreatorGrantRequest.grant:type_name -> blindfs.CreatorGrant
-	3,  // 7: blindfs.PeoplePage.people:type_name -> blindfs.Person
-	18, // 8: blindfs.ListConnectedDevicesResponse.devices:type_name -> blindfs.ListConnectedDevicesResponse.Device
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	18, // 0: blindfs.FindMemberDevicesResponse.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	18, // 1: blindfs.DisableDevicesRequest.devices:type_name -> blindfs.FindMemberDevicesResponse.Device
+	22, // 2: blindfs.Person.devices:type_name -> blindfs.Member
+	22, // 3: blindfs.EnrolDeviceRequest.device:type_name -> blindfs.Member
+	19, // 4: blindfs.ListMissingGrantsResponse.volumes:type_name -> blindfs.ListMissingGrantsResponse.Volume
+	23, // 5: blindfs.AccessGap.role:type_name -> blindfs.Role
+	23, // 6: blindfs.AccessGap.expected_role:type_name -> blindfs.Role
+	9,  // 7: blindfs.FindAccessGapsResponse.gaps:type_name -> blindfs.AccessGap
+	20, // 8: blindfs.AddGrantsRequest.grants:type_name -> blindfs.AddGrantsRequest.Grant
+	12, // 9: blindfs.SetCreatorGrantRequest.grant:type_name -> blindfs.CreatorGrant
+	3,  // 10: blindfs.PeoplePage.people:type_name -> blindfs.Person
+	21, // 11: blindfs.ListConnectedDevicesResponse.devices:type_name -> blindfs.ListConnectedDevicesResponse.Device
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_people_proto_init() }
@@ -1318,7 +1526,7 @@ func file_people_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_people_proto_rawDesc), len(file_people_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -154,3 +154,6 @@ func (*PeoplePage) EstimateResponseMemory() int64 { return pageMemory }
 
 // EstimateResponseMemory implements rpc.ResponseEstimator.
 func (*ListMissingGrantsRequest) EstimateResponseMemory() int64 { return pageMemory }
+
+// EstimateResponseMemory implements rpc.ResponseEstimator.
+func (*FindAccessGapsRequest) EstimateResponseMemory() int64 { return pageMemory }

@@ -605,9 +605,13 @@ type ReleaseHoldRequest struct {
 	IsMember bool `protobuf:"varint,3,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
 	// The identity of an administrator of the cluster. It can only add to the caller's names, so it needs no proof.
 	// It needs feature level 2.
-	DeviceKey     []byte `protobuf:"bytes,90,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeviceKey []byte `protobuf:"bytes,90,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
+	// The root's approval of that identity, which snapshot.device_proof proves. It needs feature level 4.
+	CreatorApproval []byte `protobuf:"bytes,91,opt,name=creator_approval,json=creatorApproval,proto3" json:"creator_approval,omitempty"`
+	// Set by the server from feature level 4 on: the later devices of a recorded person count too.
+	AcceptsLaterDevices bool `protobuf:"varint,92,opt,name=accepts_later_devices,json=acceptsLaterDevices,proto3" json:"accepts_later_devices,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReleaseHoldRequest) Reset() {
@@ -666,6 +670,20 @@ func (x *ReleaseHoldRequest) GetDeviceKey() []byte {
 		return x.DeviceKey
 	}
 	return nil
+}
+
+func (x *ReleaseHoldRequest) GetCreatorApproval() []byte {
+	if x != nil {
+		return x.CreatorApproval
+	}
+	return nil
+}
+
+func (x *ReleaseHoldRequest) GetAcceptsLaterDevices() bool {
+	if x != nil {
+		return x.AcceptsLaterDevices
+	}
+	return false
 }
 
 type ListSnapshotsRequest struct {
@@ -1595,13 +1613,15 @@ const file_snapshot_proto_rawDesc = "" +
 	"\fdevice_proof\x18P \x01(\fR\vdeviceProof\"b\n" +
 	"\x10PlaceHoldRequest\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.blindfs.SnapshotReferenceR\bsnapshot\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa1\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x80\x02\n" +
 	"\x12ReleaseHoldRequest\x126\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x1a.blindfs.SnapshotReferenceR\bsnapshot\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\x12\x1b\n" +
 	"\tis_member\x18\x03 \x01(\bR\bisMember\x12\x1d\n" +
 	"\n" +
-	"device_key\x18Z \x01(\fR\tdeviceKey\"B\n" +
+	"device_key\x18Z \x01(\fR\tdeviceKey\x12)\n" +
+	"\x10creator_approval\x18[ \x01(\fR\x0fcreatorApproval\x122\n" +
+	"\x15accepts_later_devices\x18\\ \x01(\bR\x13acceptsLaterDevices\"B\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xae\x01\n" +

@@ -208,9 +208,10 @@ func TestDelayedCopyOfMutationChangesNothing(t *testing.T) {
 		hold := callClusterGroup(c, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: held, Reason: "case"}).Hold
 		secondConfig := cluster.NewClientConfig("second")
 		secondConfig.Network = cluster.Net.NewHost("second-administrator", rpc.Peer{Role: rpc.RoleClient, Name: "second"})
-		for _, approver := range []*caller{c, newCaller(t, cluster, secondConfig)} {
-			hold = callClusterGroup(approver, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: held, HoldId: hold.GetId()}).Hold
-		}
+		cluster.AddPersonDevice(administrator, "second", "second-laptop")
+		proven := &wire.SnapshotReference{Volume: id, Name: held.Name, Id: held.Id, DeviceProof: administrator.SignDeviceProof(id)}
+		callClusterGroup(c, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: proven, HoldId: hold.Id})
+		hold = callClusterGroup(newCaller(t, cluster, secondConfig), wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: held, HoldId: hold.Id}).Hold
 		require.Nil(t, hold)
 		callClusterGroup(c, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "second"})
 		resendRequests()

@@ -313,7 +313,7 @@ func runFeatureLevel1Workload(t *testing.T, cluster *simcluster.Cluster, adminis
 	reference := &wire.SnapshotReference{Volume: stored.Id, Name: snapshot.Name, Id: snapshot.Id}
 	snapshot, err = session.CallCluster(ctx, administrator.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 	require.NoError(t, err)
-	mustSucceed(session.CallCluster(ctx, administrator.Client, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: snapshot.Hold.Id}))
+	mustSucceed(administrator.ApproveRelease(ctx, reference, snapshot.Hold.Id))
 
 	clienttest.EnableReadLeases(volume)
 	mustSucceed(volume.Lookup(ctx, format.RootID, "file"))

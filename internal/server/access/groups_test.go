@@ -219,7 +219,7 @@ func TestRepeatedSyncSharesMissingKeys(t *testing.T) {
 		require.NoError(f, err)
 		carol := f.enrolPerson("carol")
 		// This is the first step of an AddToGroup that is interrupted.
-		require.NoError(f, f.administrator.GrantPerson(ctx, chain.GroupPrefix+groupName, "carol", wire.Role_WRITER))
+		require.ErrorContains(f, f.administrator.GrantPerson(ctx, chain.GroupPrefix+groupName, "carol", wire.Role_WRITER), "but not its key")
 
 		rows := []member.Membership{{Line: 2, Person: "alice", Group: groupName}, {Line: 3, Person: "bob", Group: groupName}, {Line: 4, Person: "carol", Group: groupName}}
 		changes, _, err := f.administrator.PlanSync(ctx, rows, member.SyncOptions{})
@@ -298,9 +298,11 @@ func TestPersonAddsAndReplacesDevices(t *testing.T) {
 		again, _ := f.cluster.AddPersonDevice(f.administrator, "alice", "again")
 		f.requireRefused(again)
 		rows := []member.Membership{{Line: 2, Person: "alice", Group: groupName}}
-		_, _, err = f.administrator.PlanSync(ctx, rows, member.SyncOptions{})
-		require.ErrorContains(f, err, "was enrolled again")
-		changes, _, err := f.administrator.PlanSync(ctx, rows, member.SyncOptions{AcceptedNames: []string{"alice"}})
+		changes, remainder, err := f.administrator.PlanSync(ctx, rows, member.SyncOptions{})
+		require.NoError(f, err)
+		require.ErrorContains(f, remainder.Err, "was enrolled again")
+		require.Equal(f, []member.GroupChange{{Group: groupName, Added: []string{}, Removed: []string{"bob"}}}, changes, "the removal does not wait")
+		changes, _, err = f.administrator.PlanSync(ctx, rows, member.SyncOptions{AcceptedNames: []string{"alice"}})
 		require.NoError(f, err)
 		require.Equal(f, []member.GroupChange{{Group: groupName, Added: []string{"alice"}, Removed: []string{"bob"}}}, changes)
 		require.NoError(f, f.administrator.ApplySync(ctx, changes))

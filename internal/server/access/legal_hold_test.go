@@ -8,6 +8,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -22,6 +23,15 @@ func dialWithCertificate(cluster *simcluster.Cluster, name string, identity *key
 
 // placeHold returns a function that approves the release of a new hold, and reports whether that has released it.
 func placeHold(t *testing.T, administrator *client.Client, name string) (approve func(*client.Client) bool) {
+	reference, holdID := createHeldSnapshot(t, administrator, name)
+	return func(approver *client.Client) bool {
+		result, err := approver.ApproveRelease(t.Context(), reference, holdID)
+		require.NoError(t, err)
+		return result.Hold == nil
+	}
+}
+
+func createHeldSnapshot(t *testing.T, administrator *client.Client, name string) (_ *wire.SnapshotReference, holdID uint64) {
 	info, err := openVolume(t, administrator).CreateSnapshot(t.Context(), name)
 	require.NoError(t, err)
 	volume, err := administrator.FetchVolume(t.Context(), volumeName)
@@ -29,11 +39,7 @@ func placeHold(t *testing.T, administrator *client.Client, name string) (approve
 	reference := &wire.SnapshotReference{Volume: volume.Id, Name: name, Id: info.Id}
 	info, err = session.CallCluster(t.Context(), administrator.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 	require.NoError(t, err)
-	return func(approver *client.Client) bool {
-		result, err := approver.ApproveRelease(t.Context(), reference, info.Hold.Id)
-		require.NoError(t, err)
-		return result.Hold == nil
-	}
+	return reference, info.Hold.Id
 }
 
 func TestCertificateAndDevicesOfOnePersonCountOnce(t *testing.T) {
@@ -62,6 +68,7 @@ func TestCertificateAndDevicesOfOnePersonCountOnce(t *testing.T) {
 func TestApprovalEndsWithItsAuthorsRevocation(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator, operator := cluster.Dial("first", nil), dialWithCertificate(cluster, "operator", nil)
+		cluster.AddPersonDevice(administrator, "operator", "operator-laptop")
 		leaver, _ := cluster.AddMember(administrator, volumeName, "leaver", wire.Role_ADMIN)
 		owner, _ := cluster.AddMember(administrator, volumeName, "owner", wire.Role_ADMIN)
 		approve := placeHold(t, administrator, "discovery")
@@ -78,6 +85,7 @@ func TestApprovalEndsWithItsAuthorsRevocation(t *testing.T) {
 func TestLapsedApprovalNeverCountsAgain(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		ctx, administrator, operator := t.Context(), cluster.Dial("first", nil), dialWithCertificate(cluster, "operator", nil)
+		cluster.AddPersonDevice(administrator, "operator", "operator-laptop")
 		ann, config := cluster.AddMember(administrator, volumeName, "ann", wire.Role_ADMIN)
 		bob, _ := cluster.AddMember(administrator, volumeName, "bob", wire.Role_ADMIN)
 		approveDemoted, approveRevoked := placeHold(t, administrator, "demoted"), placeHold(t, administrator, "revoked")
@@ -109,5 +117,71 @@ func TestLapsedApprovalNeverCountsAgain(t *testing.T) {
 		require.NoError(t, err)
 		requireApprovers("bob", "bob", "", "bob")
 		require.True(t, approveKept(ann))
+	})
+}
+
+func TestCertificateOfNoPersonApprovesNoRelease(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		require.NoError(f, f.administrator.GrantPerson(ctx, volumeName, "alice", wire.Role_ADMIN))
+		reference, holdID := createHeldSnapshot(f.T, f.administrator, "discovery")
+		info, err := f.alice.ApproveRelease(ctx, reference, holdID)
+		require.NoError(f, err)
+		require.NotNil(f, info.Hold)
+
+		alias := dialWithCertificate(f.cluster, "alice-ops", nil)
+		_, err = alias.ApproveRelease(ctx, reference, holdID)
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+		key := f.administrator.Config().Identity.VerifyingKey()
+		request := &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: holdID, DeviceKey: key[:], CreatorApproval: f.administrator.Config().Trust.CreatorApproval}
+		_, err = session.CallCluster(ctx, alias.Client, wire.ReleaseHold, request)
+		require.ErrorIs(f, err, errcode.PermissionDenied, "the device is not proven")
+
+		info, err = dialWithCertificate(f.cluster, "bob", nil).ApproveRelease(ctx, reference, holdID)
+		require.NoError(f, err)
+		require.Nil(f, info.Hold)
+	})
+}
+
+func TestClusterAdministratorApprovesReleaseInOtherVolume(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		f.createMatter(wire.Role_READER)
+		volume := f.openMatter(f.alice)
+		info, err := volume.CreateSnapshot(ctx, "discovery")
+		require.NoError(f, err)
+		reference := &wire.SnapshotReference{Volume: uint64(volume.GetID()), Name: info.Name, Id: info.Id}
+		info, err = session.CallCluster(ctx, f.alice.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
+		require.NoError(f, err)
+		for _, approver := range []*client.Client{f.alice, dialWithCertificate(f.cluster, keyring.AdministratorName, f.administrator.Config().Identity)} {
+			info, err = approver.ApproveRelease(ctx, reference, info.Hold.Id)
+			require.NoError(f, err)
+		}
+		require.Nil(f, info.Hold)
+	})
+}
+
+func TestLaterDeviceApprovesReleaseForItsPerson(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		for _, name := range []string{"alice", "bob"} {
+			require.NoError(f, f.administrator.GrantPerson(ctx, volumeName, name, wire.Role_ADMIN))
+		}
+		reference, holdID := createHeldSnapshot(f.T, f.administrator, "discovery")
+		desktop, _ := f.cluster.AddPersonDevice(f.alice, "alice", "desktop")
+		for _, approver := range []*client.Client{desktop, f.alice} {
+			info, err := approver.ApproveRelease(ctx, reference, holdID)
+			require.NoError(f, err)
+			require.Equal(f, "alice", info.GetHold().GetReleaseApprovedBy())
+		}
+
+		disableMember(f.T, f.operator, "bob")
+		again, _ := f.cluster.AddPersonDevice(f.administrator, "bob", "again")
+		require.NoError(f, f.administrator.GrantPerson(ctx, volumeName, "bob", wire.Role_ADMIN))
+		_, err := again.ApproveRelease(ctx, reference, holdID)
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+		info, err := f.administrator.ApproveRelease(ctx, reference, holdID)
+		require.NoError(f, err)
+		require.Nil(f, info.Hold)
 	})
 }

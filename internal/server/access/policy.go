@@ -219,6 +219,7 @@ func listRules() []rule {
 		newScopeRule(wire.EnrolDevice, ScopeEnrolled),
 		newScopeRule(wire.GetPerson, ScopeEnrolled),
 		newScopeRule(wire.ListMissingGrants, ScopeEnrolled),
+		newScopeRule(wire.FindAccessGaps, ScopeEnrolled),
 		newScopeRule(wire.CloseSession, ScopeAny),
 		newScopeRule(wire.GetReceiptKey, ScopeAny),
 		newScopeRule(wire.BeginMutation, ScopeAny),
@@ -247,7 +248,9 @@ func listRules() []rule {
 				role = writer
 			}
 			requirement := RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithSealed(r.SealedLocks)
-			requirement.AllowsExposedKey, requirement.IsRelease = true, len(r.SealedLocks) == 0
+			if requirement.AllowsExposedKey = true; len(r.SealedLocks) == 0 {
+				requirement.IsRelease, requirement.AllowsDeletedVolume = true, true // The record would return with an undeletion.
+			}
 			return requirement
 		}),
 		newSnapshotRule(wire.GetInode),

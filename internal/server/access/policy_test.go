@@ -216,10 +216,10 @@ func listProbes(volume uint64) []probe {
 			return &wire.UnpinRequest{Volume: volume, Pin: &wire.PinID{Session: id.Session}}
 		}),
 		newSessionProbe(wire.UpdateLocks, reader, func(id operation) *wire.UpdateLocksRequest {
-			return &wire.UpdateLocksRequest{Volume: volume, Operation: id}
+			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, SealedLocks: []byte{1}}
 		}),
 		newSessionProbe(wire.UpdateLocks, writer, func(id operation) *wire.UpdateLocksRequest {
-			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, Freeze: true}
+			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, SealedLocks: []byte{1}, Freeze: true}
 		}),
 		newSessionProbe(wire.ReserveInode, writer, func(id operation) *wire.ReserveInodeRequest {
 			return &wire.ReserveInodeRequest{Volume: volume, Session: id.Session}
@@ -236,6 +236,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.FindDevices, outsider, &wire.FindDevicesRequest{DeviceKeys: [][]byte{{}}}),
 		newProbe(wire.GetPerson, outsider, &wire.GetPersonRequest{}),
 		newProbe(wire.ListMissingGrants, outsider, &wire.ListMissingGrantsRequest{}),
+		newProbe(wire.FindAccessGaps, outsider, &wire.FindAccessGapsRequest{}),
 		newProbe(wire.OpenSession, outsider, empty),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),
 		newSessionProbe(wire.RenewSession, outsider, func(id operation) *wire.SessionRequest { return &wire.SessionRequest{Id: id.Session} }),

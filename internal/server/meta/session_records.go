@@ -1,8 +1,11 @@
 package meta
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"slices"
+	"encoding/binary"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,20 +19,31 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
-// findSessionRecords returns those of sessions that have a lock, pin or hold in volume, in any shard.
-func (s *Server) findSessionRecords(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error) {
-	sessionsByShard := make([][]uint64, s.router.GetShardCount())
+// findSessionRecords implements cluster.Config.FindSessionRecords.
+func (s *Server) findSessionRecords(ctx context.Context, volume uint64, sessions []uint64) (map[uint64][]uint64, error) {
+	responses := make([]*wire.SessionRecordQuery, s.router.GetShardCount())
 	var queries errgroup.Group
-	for index := range sessionsByShard {
-		queries.Go(func() error {
+	for index := range responses {
+		queries.Go(func() (err error) {
 			query := &wire.SessionRecordQuery{Shard: uint32(index + 1), Volume: volume, Sessions: sessions}
-			found, err := routing.Call(ctx, s.router, query.Shard, wire.FindSessionRecords, query)
-			sessionsByShard[index] = found.GetSessions()
+			responses[index], err = routing.Call(ctx, s.router, query.Shard, wire.FindSessionRecords, query)
 			return err
 		})
 	}
-	err := queries.Wait()
-	return slices.Concat(sessionsByShard...), err
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	volumesBySession := map[uint64][]uint64{}
+	for _, response := range responses {
+		for index, id := range response.Sessions {
+			found := volume
+			if index < len(response.Volumes) {
+				found = response.Volumes[index]
+			}
+			volumesBySession[id] = append(volumesBySession[id], found)
+		}
+	}
+	return volumesBySession, nil
 }
 
 func (s *Server) handleFindSessionRecords(ctx context.Context, caller rpc.Peer, query *wire.SessionRecordQuery) (*wire.SessionRecordQuery, error) {
@@ -41,15 +55,32 @@ func (s *Server) handleFindSessionRecords(ctx context.Context, caller rpc.Peer, 
 		return nil, err
 	}
 	return serveRead(ctx, target, query, func(reader kv.Reader, query *wire.SessionRecordQuery) (*wire.SessionRecordQuery, error) {
-		found, volume := &wire.SessionRecordQuery{}, format.VolumeID(query.Volume)
+		found := &wire.SessionRecordQuery{}
 		for _, id := range query.Sessions {
-			for _, prefix := range [][]byte{lock.GetSessionPrefix(id, volume), content.GetPinPrefix(id, volume), namespace.GetHoldPrefix(id, volume)} {
-				reader.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, _ []byte) bool {
-					found.Sessions = append(found.Sessions, id)
-					return false
-				})
+			for _, getPrefix := range []prefixEncoder{lock.GetSessionPrefix, content.GetPinPrefix, namespace.GetHoldPrefix} {
+				for _, volume := range listRecordVolumes(reader, getPrefix, id, query.Volume, cmp.Or(query.Volume, math.MaxUint64)) {
+					found.Sessions, found.Volumes = append(found.Sessions, id), append(found.Volumes, volume)
+				}
 			}
 		}
 		return found, nil
 	})
+}
+
+// prefixEncoder returns the prefix of a session's records in a volume, whose ID ends it.
+type prefixEncoder func(sessionID uint64, volume format.VolumeID) []byte
+
+// listRecordVolumes returns the volumes from first through last in which a session has a record. It reads one key of each.
+func listRecordVolumes(reader kv.Reader, getPrefix prefixEncoder, sessionID, first, last uint64) (volumes []uint64) {
+	const volumeIDSize = 8
+	lastPrefix := getPrefix(sessionID, format.VolumeID(last))
+	for lower, upper := getPrefix(sessionID, format.VolumeID(first)), kv.GetPrefixEnd(lastPrefix); !bytes.Equal(lower, upper); {
+		next := upper
+		reader.Scan(lower, upper, func(key, _ []byte) bool {
+			volumes, next = append(volumes, binary.BigEndian.Uint64(key[len(lastPrefix)-volumeIDSize:])), kv.GetPrefixEnd(key[:len(lastPrefix)])
+			return false
+		})
+		lower = next
+	}
+	return volumes
 }

@@ -105,7 +105,7 @@ func TestReleaseNeedsTwoEarlierAdministrators(t *testing.T) {
 			require.ErrorIs(t, f.volume.DeleteSnapshot(ctx, "held"), errcode.PermissionDenied)
 			require.ErrorIs(t, f.administrator.DeleteVolume(ctx, simcluster.VolumeName), errcode.PermissionDenied)
 		}
-		_, err = session.CallCluster(ctx, f.administrator.Client, wire.ReleaseHold, release)
+		_, err = f.administrator.ApproveRelease(ctx, release.Snapshot, release.HoldId)
 		require.NoError(t, err)
 
 		f.placeHold(t, info)

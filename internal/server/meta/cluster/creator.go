@@ -53,6 +53,18 @@ func (s *service) handleSetCreatorGrant(ctx context.Context, origin *rpc.Mutatio
 	return &wire.Empty{}, s.proposeMemberCommand(ctx, origin, peer, &wire.MemberCommand{SetCreatorGrant: request})
 }
 
+// findCreatorApproval returns signed if it is a valid approval of deviceKey for the organization, and else nil. The caller
+// compares its signer with a root key.
+func findCreatorApproval(signed, deviceKey []byte) *wire.Approval {
+	if verifySignature(chain.KindApproval, 0, signed) != nil {
+		return nil
+	}
+	if approval := (storedApproval{signed: signed}).decode(); bytes.Equal(approval.DeviceKey, deviceKey) {
+		return approval
+	}
+	return nil
+}
+
 // checkCreator fails unless one of the device's groups lets it create volume, whose members must be itself and the root.
 func checkCreator(reader kv.Reader, deviceKey []byte, volume *wire.Volume) error {
 	refusal := errcode.New(errcode.PermissionDenied, "only administrators of the cluster create groups, and only they and the groups named in 'blindfs group allow-create' create volumes")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -120,7 +121,7 @@ func (s *service) handleListMissingGrants(ctx context.Context, peer rpc.Peer, re
 		len(request.ApprovedDeviceKey) > ed25519.PublicKeySize || len(request.After) > MaxNameSize {
 		return nil, errcode.New(errcode.InvalidArgument, "device keys must have %d bytes, and after at most %d", ed25519.PublicKeySize, MaxNameSize)
 	}
-	response, callerKey := &wire.ListMissingGrantsResponse{}, decodePrincipal(peer.Name)
+	response, callerKey, hasLevel4 := &wire.ListMissingGrantsResponse{}, decodePrincipal(peer.Name), s.features.HasLevel(format.FeatureLevel4)
 	addVolume := func(reader kv.Reader, volume *wire.Volume, holder []byte) {
 		response.Volumes = append(response.Volumes, &wire.ListMissingGrantsResponse_Volume{Name: volume.Name, Approval: reader.Get(encodeApprovalKey(volume.Id, holder))})
 	}
@@ -130,7 +131,11 @@ func (s *service) handleListMissingGrants(ctx context.Context, peer rpc.Peer, re
 				return errcode.New(errcode.PermissionDenied, "approved_device_key is not that of this device")
 			}
 			visitRoleNames(reader, [][]byte{approvedKey}, request.After, acceptAnyRole, func(name string) bool {
-				if volume := findVolumeByName(reader, name); getStoredRole(reader, request.DeviceKey, name) == wire.Role_NONE && findApproval(reader, volume.Id, approvedKey).GetIsPerson() {
+				if getStoredRole(reader, request.DeviceKey, name) != wire.Role_NONE {
+					return true
+				}
+				volume := findVolumeByName(reader, name)
+				if approval := findApproval(reader, volume.Id, approvedKey); approval.GetIsPerson() || hasLevel4 && approval.GetRole() == wire.Role_ADMIN {
 					addVolume(reader, volume, approvedKey)
 				}
 				return len(response.Volumes) < maxPageVolumes
@@ -143,13 +148,18 @@ func (s *service) handleListMissingGrants(ctx context.Context, peer rpc.Peer, re
 		})
 		visitRoleNames(reader, listGroupKeys(groups), request.After, isExpandedRole, func(name string) bool {
 			volume, granted := findVolumeByName(reader, name), selectGrantedGroups(reader, request.DeviceKey, groups, name)
-			if grant, _ := findGrant(reader, volume, request.DeviceKey); grant == nil && len(granted) > 0 {
+			if len(granted) > 0 && lacksGrant(reader, volume, request.DeviceKey, hasLevel4) {
 				addVolume(reader, volume, granted[0].key)
 			}
 			return len(response.Volumes) < maxPageVolumes
 		})
 		return nil
 	})
+}
+
+func lacksGrant(reader kv.Reader, volume *wire.Volume, deviceKey []byte, ignoresGroupGrants bool) bool {
+	grant, groupName := findGrant(reader, volume, deviceKey)
+	return grant == nil || ignoresGroupGrants && groupName != ""
 }
 
 func checkGrantees(reader kv.Reader, volume *wire.Volume, request *wire.AddGrantsRequest) error {
@@ -161,7 +171,7 @@ func checkGrantees(reader kv.Reader, volume *wire.Volume, request *wire.AddGrant
 	return nil
 }
 
-func applyAddGrants(tx kv.Writer, request *wire.AddGrantsRequest) error {
+func applyAddGrants(tx kv.Writer, request *wire.AddGrantsRequest, ignoresGroupGrants bool) error {
 	volume, err := loadVolumeAt(tx, request.Volume, request.KeyEpoch, true)
 	if err != nil {
 		return err
@@ -171,7 +181,7 @@ func applyAddGrants(tx kv.Writer, request *wire.AddGrantsRequest) error {
 		return err
 	}
 	for _, added := range request.Grants {
-		if grant, _ := findGrant(tx, volume, added.DeviceKey); grant == nil {
+		if lacksGrant(tx, volume, added.DeviceKey, ignoresGroupGrants) {
 			setCopy(tx, encodeGrantKey(volume.Id, volume.KeyCommitment, added.DeviceKey), added.Grant)
 		}
 	}
@@ -200,5 +210,5 @@ func (s *service) handleAddGrants(ctx context.Context, peer rpc.Peer, request *w
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeMemberCommand(ctx, rpc.NoMutation, peer, &wire.MemberCommand{AddGrants: request})
+	return &wire.Empty{}, s.proposeMemberCommand(ctx, rpc.NoMutation, peer, &wire.MemberCommand{AddGrants: request, IgnoresGroupGrants: s.features.HasLevel(format.FeatureLevel4)})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -62,6 +63,37 @@ func getApproverName(tx *auditWriter, hold *wire.LegalHold) (name string, isReco
 		return string(member), true
 	}
 	return tx.caller, false
+}
+
+// findLaterApprover returns the person of an enabled device if the hold recorded one of that person's devices, and else "".
+// A name that was enrolled again has none of its earlier devices.
+func findLaterApprover(reader kv.Reader, hold *wire.LegalHold, deviceKey []byte) string {
+	name := getPersonName(reader, deviceKey)
+	isRecorded := func(enrolment *wire.Approval) bool {
+		return string(reader.Get(encodeHoldApproverKey(hold.Id, enrolment.DeviceKey))) == name
+	}
+	if isEnabledDeviceOf(reader, deviceKey, name) && slices.ContainsFunc(listEnrolments(reader, name), isRecorded) {
+		return name
+	}
+	return ""
+}
+
+// checkCertificateHolder fails unless the certificate called name stands for a known person, whose other approvals then count
+// as the same. Its holder could otherwise approve again as a member. deviceKey is proven, or nil.
+func checkCertificateHolder(reader kv.Reader, request *wire.ReleaseHoldRequest, name string, deviceKey []byte) error {
+	for _, key := range listKeys(reader, encodeHoldApproverKey(request.HoldId, nil)) {
+		recordedKey := key[len(encodeHoldApproverKey(request.HoldId, nil)):]
+		if bytes.Equal(recordedKey, deviceKey) && !isDisabled(reader, deviceKey) || hasMemberName(reader, recordedKey, name) {
+			return nil
+		}
+	}
+	creator := findCreatorApproval(request.CreatorApproval, deviceKey)
+	isCreator := creator.GetMemberName() == name && bytes.Equal(creator.Signer, getRootKey(reader, request.Snapshot.GetVolume())) && !isDisabled(reader, deviceKey)
+	if isCreator || len(listEnabledEnrolments(reader, name)) > 0 {
+		return nil
+	}
+	return errcode.New(errcode.PermissionDenied, "certificate %q cannot approve a release, because one person could hold it and a member's device; "+
+		"it needs the name of an enrolled person, or the identity that 'cluster init' or 'recover' wrote for it", name)
 }
 
 // listApproverNames returns name, and for an administrator of the cluster also the recorded members that are the
@@ -125,6 +157,10 @@ func applyReleaseHold(tx *auditWriter, request *wire.ReleaseHoldRequest) (*wire.
 	}
 	volume, hold := request.Snapshot.Volume, info.Hold
 	name, isRecorded := getApproverName(tx, hold)
+	if request.IsMember && !isRecorded && request.AcceptsLaterDevices {
+		name = findLaterApprover(tx, hold, decodePrincipal(tx.caller))
+		isRecorded = name != ""
+	}
 	if request.IsMember && !isRecorded {
 		return nil, errcode.New(errcode.PermissionDenied, "this device did not administer the volume when the legal hold %q was placed", hold.Reason)
 	}
@@ -160,6 +196,24 @@ func (s *service) handlePlaceHold(ctx context.Context, origin *rpc.Mutation, pee
 }
 
 func (s *service) handleReleaseHold(ctx context.Context, origin *rpc.Mutation, peer rpc.Peer, request *wire.ReleaseHoldRequest) (*wire.SnapshotInfo, error) {
-	request.IsMember = peer.IsMember
+	request.IsMember, request.AcceptsLaterDevices = peer.IsMember, s.features.HasLevel(format.FeatureLevel4)
+	if !peer.IsMember && request.AcceptsLaterDevices {
+		deviceKey, _ := chain.VerifyDeviceProof(request.Snapshot.GetVolume(), request.Snapshot.GetDeviceProof()) // An operator has none.
+		if deviceKey != nil {
+			request.DeviceKey = deviceKey
+		}
+		err := s.group.Read(ctx, func(reader kv.Reader) error {
+			if info, _ := loadSnapshot(reader, request.Snapshot); info.GetHold() == nil || info.Hold.Id != request.HoldId {
+				return nil // The command changes nothing.
+			}
+			return checkCertificateHolder(reader, request, peer.Name, deviceKey)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if request.CreatorApproval = nil; request.Snapshot != nil {
+		request.Snapshot.DeviceProof = nil // A reader of the log could use it again.
+	}
 	return s.proposeSnapshotCommand(ctx, origin, peer.Name, &wire.SnapshotCommand{Command: &wire.SnapshotCommand_ReleaseHold{ReleaseHold: request}})
 }

@@ -224,7 +224,7 @@ func applyMemberCommand(tx *auditWriter, now time.Time, command *wire.MemberComm
 	case command.EnrolDevice != nil:
 		return applyEnrolDevice(tx, command.EnrolDevice)
 	case command.AddGrants != nil:
-		return applyAddGrants(tx, command.AddGrants)
+		return applyAddGrants(tx, command.AddGrants, command.IgnoresGroupGrants)
 	case command.SetCreatorGrant != nil:
 		return applySetCreatorGrant(tx, command.SetCreatorGrant)
 	case command.RestorePeople != nil:
@@ -254,7 +254,7 @@ func (s *service) handleAddMembers(ctx context.Context, origin *rpc.Mutation, pe
 	if err == nil { // Only a grant that has lost a race is refused after it was logged.
 		err = s.group.Read(ctx, func(reader kv.Reader) error {
 			if volume := findVolume(reader, request.Volume); volume != nil {
-				return cmp.Or(checkRecipients(reader, volume, devices), checkSignersNotDenied(reader, volume, devices, request.IsOwnPerson))
+				return cmp.Or(checkRecipients(reader, volume, devices), checkSignersNotDenied(reader, volume, devices, request.IsOwnPerson), checkPersonApprovals(reader, volume, devices))
 			}
 			return nil
 		})

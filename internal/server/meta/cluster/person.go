@@ -200,6 +200,16 @@ func checkOwnDevice(reader kv.Reader, volume *wire.Volume, approval *wire.Approv
 	return nil
 }
 
+// checkPersonApprovals fails if a grant to a person would keep the approval of a single device, which no later device inherits.
+func checkPersonApprovals(reader kv.Reader, volume *wire.Volume, devices []device) error {
+	for _, d := range devices {
+		if existing := findApproval(reader, volume.Id, d.DeviceKey); d.IsPerson && existing != nil && !existing.IsPerson {
+			return errcode.New(errcode.Exists, "device %q of %q was invited to volume %q by itself, so a new key epoch must replace its approval", d.DeviceName, d.MemberName, volume.Name)
+		}
+	}
+	return nil
+}
+
 // checkPeopleComplete fails if a person has enrolled a device since the signer has listed them. It would never get the volume.
 func checkPeopleComplete(reader kv.Reader, volume *wire.Volume, devices []device) error {
 	isListed := map[string]bool{}

@@ -9,7 +9,9 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/access"
@@ -62,13 +64,15 @@ func findPendingRemoval(reader kv.Reader, volume uint64, epoch uint32) *wire.Acc
 	return wire.DecodeStored[wire.AccessChange](reader.Get(encodePendingRemovalKey(volume, epoch)))
 }
 
-// endRemovedSessions ends the sessions with records in volume of the devices that left it with epoch. The gates must
-// refuse those devices already.
+// endRemovedSessions ends those sessions of the devices that left volume with epoch that have records in a volume that
+// they have lost. The gates must refuse those devices already.
 func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch uint32) error {
 	var ids []uint64
-	var isGroup bool // Its devices can have records in any of its volumes.
+	searchedVolume := volume
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
-		ids, isGroup = listRemovedSessions(reader, volume, epoch), len(findVolume(reader, volume).GetGroupKey()) > 0
+		if ids = listRemovedSessions(reader, volume, epoch); len(findVolume(reader, volume).GetGroupKey()) > 0 {
+			searchedVolume = 0 // A group's devices can have records in any of its volumes.
+		}
 		return nil
 	})
 	if err != nil || len(ids) == 0 {
@@ -76,16 +80,29 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 	}
 	queryContext, cancel := context.WithTimeout(ctx, recordQueryTimeout)
 	defer cancel()
+	canSearch := s.config.FindSessionRecords != nil && (searchedVolume != 0 || s.features.RequireLevel(queryContext, format.FeatureLevel4) == nil)
 	// A fence follows, in each shard's log, the requests that its gate admitted earlier.
-	if !isGroup && s.config.FindSessionRecords != nil && s.awaitShardFences(queryContext) == nil {
-		if found, err := s.config.FindSessionRecords(queryContext, volume, ids); err == nil {
-			ids = found
+	if canSearch && s.awaitShardFences(queryContext) == nil {
+		if volumesBySession, err := s.config.FindSessionRecords(queryContext, searchedVolume, ids); err == nil {
+			_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
+				ids = slices.DeleteFunc(ids, func(id uint64) bool { return !hasLostVolume(reader, id, volumesBySession[id]) })
+				return nil
+			})
 		}
 	}
 	if len(ids) == 0 {
 		return nil
 	}
 	return s.endSessions(ctx, ids)
+}
+
+// hasLostVolume reports whether the owner of a session lacks a role in one of volumes that is not purged.
+func hasLostVolume(reader kv.Reader, sessionID uint64, volumes []uint64) bool {
+	deviceKey := decodePrincipal(string(reader.Get(encodeIDKey(prefixSession, sessionID))))
+	return slices.ContainsFunc(volumes, func(id uint64) bool {
+		volume := findVolume(reader, id)
+		return volume != nil && getRole(reader, deviceKey, volume.Name) == wire.Role_NONE
+	})
 }
 
 func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) []uint64 {

@@ -86,8 +86,9 @@ type Config struct {
 	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
 	// if there are no shards.
 	IsAccessApplied func(ctx context.Context, version uint64) bool
-	// FindSessionRecords returns those of sessions that have a lock, pin or hold in volume. It is nil if there are no shards.
-	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) ([]uint64, error)
+	// FindSessionRecords maps each of sessions to the volumes in which it has a lock, pin or hold. It searches only
+	// volume, unless that is 0, which needs feature level 4. It is nil if there are no shards.
+	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) (map[uint64][]uint64, error)
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.
 	CountSnapshotBlocks func(ctx context.Context, volume uint64) (uint64, error)
 	// CountTrashBlocks returns the number of blocks that erasing the trash of all volumes would free.
@@ -180,6 +181,7 @@ func Register(server *rpc.Server, node *consensus.Node, config Config) {
 	wire.EnrolDevice.HandleMutation(server, s.handleEnrolDevice)
 	wire.GetPerson.Handle(server, s.handleGetPerson)
 	wire.ListMissingGrants.Handle(server, s.handleListMissingGrants)
+	wire.FindAccessGaps.Handle(server, s.handleFindAccessGaps)
 	wire.AddGrants.Handle(server, s.handleAddGrants)
 	wire.ExportPeople.Handle(server, s.handleExportPeople)
 	wire.RestorePeople.Handle(server, s.handleRestorePeople)
