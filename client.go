@@ -27,7 +27,8 @@ func (c *Client) Volume(ctx context.Context, name string) (*Volume, error) {
 	return (*Volume)(volume), err
 }
 
-// CreateVolume creates an empty volume with new keys. It needs the administrator's identity.
+// CreateVolume creates an empty volume with new keys. It needs the identity of an administrator of the
+// cluster, or of a member of a group that may create volumes.
 func (c *Client) CreateVolume(ctx context.Context, name string) error {
 	return c.unwrap().CreateVolume(ctx, name)
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
-// File is an open file or directory. It stays usable when it is renamed or removed.
+// File is an open file or directory. It stays usable when it is renamed or removed, unless the volume's
+// trash is disabled and a client that has only read is paused for 10 s just after the open.
 //
 // Its methods implement the interfaces of package io, so they take no context. They use the one that
 // the file was opened with, or the one given to [File.WithContext].

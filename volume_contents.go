@@ -47,8 +47,9 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 }
 
 // Put creates a file from reader, links it at path in one atomic step, and returns its size. If Put
-// fails or the process crashes, path is unchanged. Open handles and other hard links keep a replaced
-// file. Put buffers at most 40 MiB. If reader is an [*os.File], its holes are kept.
+// fails, path is unchanged. After [ErrOutcomeUnknown] or a crash, it can also have the whole new file.
+// Open handles and other hard links keep a replaced file. Put buffers at most 40 MiB. If reader is an
+// [*os.File], its holes are kept.
 func (v *Volume) Put(ctx context.Context, path string, reader io.Reader, options PutOptions) (int64, error) {
 	return v.unwrap().Put(ctx, path, reader, vfs.PutOptions(options))
 }

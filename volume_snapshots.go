@@ -18,7 +18,7 @@ type SnapshotInfo struct {
 }
 
 // CreateSnapshot records all files and directories as they are at one instant during the call. It copies no
-// data. The caller must administer the volume.
+// data. The caller must administer the volume or the cluster.
 func (v *Volume) CreateSnapshot(ctx context.Context, name string) error {
 	return v.unwrap().CreateSnapshot(ctx, name)
 }

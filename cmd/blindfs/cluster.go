@@ -156,7 +156,8 @@ func newResumeCommand(app *application) *cobra.Command {
 		Long: `After a power cut nothing proves that a metadata server's disk is current, so each waits for all the
 others. Resume attests that no running one has a disk that was restored from a backup or an image. A
 majority then suffices. If the attestation is false, acknowledged changes can be lost without any error.
-It is refused if another server knows of later writes. A majority of the storage servers must run.`,
+It is refused if another server knows of later writes. A majority of the witnesses, which are up to nine
+of the storage servers, must run.`,
 		Example: "  blindfs cluster resume --yes",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

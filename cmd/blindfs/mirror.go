@@ -58,7 +58,7 @@ func newMirrorRunCommand(app *application) *cobra.Command {
 		Short: "Copy this cluster's changes to a standby, until SIGINT or SIGTERM",
 		Long: `Run needs an operator's configuration of each cluster, and no key. The standby is an empty cluster that was
 created with --standby-of, or the former primary of this one. That one first keeps its unmirrored changes
-in a snapshot called unmirrored-N.`,
+in a snapshot called unmirrored-N, which needs an administrator's configuration of it.`,
 		Example: "  blindfs --config primary.toml mirror run --standby standby.toml --bandwidth 100MiB",
 		Args:    cobra.NoArgs,
 	}

@@ -45,6 +45,8 @@ type Handle struct {
 	fixedWriteTime           atomic.Pointer[time.Time]
 	hasWrittenSinceFixedTime atomic.Bool
 	isClosed                 atomic.Bool
+	// lacksArchive is set from the open of a file without Archive until the handle has written or set attributes.
+	lacksArchive atomic.Bool
 
 	// listing is set for a directory.
 	listing *listing
@@ -209,7 +211,12 @@ func (h *Handle) SetAllocationSize(ctx context.Context, size int64) error {
 }
 
 func (h *Handle) changeContents(ctx context.Context, rights Access, change func(*node) error) error {
-	err := h.useContents(ctx, sharedGate, rights, change)
+	err := h.useContents(ctx, sharedGate, rights, func(n *node) error {
+		if err := h.setArchive(ctx, n); err != nil {
+			return err
+		}
+		return change(n)
+	})
 	if err == nil {
 		h.hasWrittenSinceFixedTime.Store(true)
 		h.reportModification(ChangeSize | ChangeLastWrite)

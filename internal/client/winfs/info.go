@@ -159,7 +159,7 @@ func (h *Handle) SetBasicInfo(ctx context.Context, times Times, attributes Attri
 			if attributes&Directory != 0 && !inode.Mode.IsDir() || attributes&Temporary != 0 && inode.Mode.IsDir() {
 				return ntstatus.InvalidParameter
 			}
-			if (attributes^getAttributes(inode))&settableAttributes != 0 {
+			if h.lacksArchive.Store(false); (attributes^getAttributes(inode))&settableAttributes != 0 {
 				change, filter = newAttributeChange(inode.Mode, attributes), ChangeAttributes
 			}
 		}
@@ -188,6 +188,21 @@ func (h *Handle) SetBasicInfo(ctx context.Context, times Times, attributes Attri
 		n.volume.reportChange(h.getLink(), Modified, filter)
 		return nil
 	})
+}
+
+// setArchive precedes each change of the contents.
+func (h *Handle) setArchive(ctx context.Context, n *node) error {
+	if !h.lacksArchive.Load() {
+		return nil
+	}
+	inode, err := n.inodes.Stat(ctx, n.id)
+	if err == nil {
+		_, err = n.inodes.SetAttributes(ctx, n.id, newAttributeChange(inode.Mode, getAttributes(inode)|Archive))
+	}
+	if err == nil {
+		h.lacksArchive.Store(false)
+	}
+	return err
 }
 
 // restoreWriteTime sets the handle's fixed write time again if its writes have followed it, and no other time has been set.

@@ -210,6 +210,7 @@ func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) er
 		if err != nil {
 			return cmp.Or(n.publishClaims(ctx), err)
 		}
+		h.lacksArchive.Store(o.Info.Attributes&(Archive|Directory) == 0)
 		n.addHandle(h)
 		return nil
 	})

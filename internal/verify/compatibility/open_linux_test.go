@@ -28,13 +28,15 @@ const (
 	// thirdReleaseArchive has feature level 2 too. That release's final commit wrote it.
 	thirdReleaseArchive  = "format-1-level-2-final"
 	featureLevel3Archive = "format-1-level-3"
+	// fourthReleaseArchive has feature level 3 too. That release's final commit wrote it.
+	fourthReleaseArchive = "format-1-level-3-final"
 )
 
 func getArchivePath(name string) string { return "testdata/" + name + ".tar.gz" }
 
 // forEachArchive runs test on a new copy of the stored cluster oldestName, and of each later one.
 func forEachArchive(t *testing.T, oldestName string, test func(t *testing.T, directory string)) {
-	names := []string{format1Archive, featureLevel1Archive, featureLevel2Archive, thirdReleaseArchive, featureLevel3Archive}
+	names := []string{format1Archive, featureLevel1Archive, featureLevel2Archive, thirdReleaseArchive, featureLevel3Archive, fourthReleaseArchive}
 	for _, name := range names[slices.Index(names, oldestName):] {
 		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
 	}
