@@ -53,7 +53,7 @@ func TestOldPrimaryIsFencedAfterStandbyHasMoved(t *testing.T) {
 	for name, isMovedFirst := range map[string]bool{"before the promotion": true, "after the promotion": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runPair(t, 1, func(t *testing.T, p *pair) {
+			runPair(t, 1, func(_ *testing.T, p *pair) {
 				p.mirrorOnce(p.east, p.west)
 				if isMovedFirst {
 					p.replaceMetaServers(p.west)
