@@ -1,19 +1,15 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/namespace"
-	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -50,7 +46,7 @@ func OpenArchive(ctx context.Context, c *client.Client, input io.ReaderAt) (*Arc
 		return cmp.Or(ctx.Err(), a.applyRecord(record))
 	})
 	if err == nil {
-		err = a.openKeys(ctx, c, stream.header.VolumeName, stored)
+		a.keys, err = stored.openKeys(ctx, c, stream.header.VolumeName, a.volumeID)
 	}
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
@@ -68,45 +64,6 @@ func (a *Archive) indexWindow(window *wire.BackupWindow, recordEnd int64) error 
 		offset += uint64(extent.BlockCount) * format.SealedBlockSize
 	}
 	return err
-}
-
-// storedKeyring collects the keyring of a backup with the grant of one device.
-type storedKeyring struct {
-	deviceKey keyring.VerifyingKey
-	records   [][]byte
-	grant     []byte
-	volume    *wire.Volume
-}
-
-func (s *storedKeyring) addRecord(record *wire.BackupRecord) {
-	page := record.GetKeyring().GetVolume()
-	s.records, s.volume = append(s.records, page.GetKeyring()...), record.GetTrailer().GetVolume()
-	for _, member := range page.GetMembers() {
-		if approval, err := chain.DecodeApproval(member.Approval); err == nil && bytes.Equal(approval.DeviceKey, s.deviceKey[:]) {
-			s.grant = member.Grant
-		}
-	}
-}
-
-// openKeys prefers the backup's keyring, which outlasts the volume. A device that joined later needs the cluster's, as
-// does one from which a private epoch withheld the key.
-func (a *Archive) openKeys(ctx context.Context, c *client.Client, name string, stored *storedKeyring) (err error) {
-	var opened *keyring.Keyring
-	if stored.grant != nil && string(stored.grant) != chain.WithheldGrant && stored.volume != nil {
-		// An old keyring is expected, and these keys seal nothing. So the stored heads neither apply nor change.
-		stored.volume.Keyring, stored.volume.Grant = stored.records, stored.grant
-		opened, err = keyring.Open(name, stored.volume, c.Config().Identity, keyring.Trust{Root: c.Config().Trust.Root})
-	} else if opened, err = c.OpenKeyring(ctx, name); err != nil {
-		err = fmt.Errorf("the backup has no key for this device: %w", err)
-	}
-	if err != nil {
-		return err
-	}
-	if opened.VolumeID() != a.volumeID {
-		return errcode.New(errcode.PermissionDenied, "the backup is of another volume named %q, and has no key for this device", name)
-	}
-	a.keys = c.NewVolumeFromKeyring(name, opened)
-	return nil
 }
 
 func (a *Archive) loadState(file []byte) (*wire.FileState, error) {

@@ -180,6 +180,10 @@ func (k *Keyring) openGrant() error {
 			"run 'blindfs backup confirm' on that device", k.Epoch())
 	}
 	key, err := k.unwrapGrant(k.volume.Grant)
+	if err != nil && k.grantGroup != nil && k.IsKeyRetired() && !k.IsKeyRenewable() {
+		return errcode.New(errcode.PermissionDenied, "its key is wrapped to epoch %d of %q, which the restored group lacks; an administrator of the volume must run 'blindfs volume rekey --rotate'",
+			chain.GetGroupEpoch(k.volume.Grant), k.grantGroup.volume.Name)
+	}
 	if err == nil {
 		err = k.openEpochKeys(k.Epoch(), key)
 	}

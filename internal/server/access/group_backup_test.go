@@ -1,0 +1,89 @@
+package access_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+func (f *firm) writeBackup(name string) []byte {
+	var stream bytes.Buffer
+	_, err := backup.Write(f.Context(), f.operator, backup.Source{VolumeName: name}, &stream)
+	require.NoError(f, err)
+	return stream.Bytes()
+}
+
+func TestGroupMemberExtractsPurgedVolume(t *testing.T) {
+	for _, hasWall := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasWall=", hasWall), func(t *testing.T) {
+			runWithFirm(t, func(f *firm) {
+				ctx, carol := f.Context(), f.addToGroup("carol")
+				f.createMatter(wire.Role_WRITER)
+				var err error
+				if hasWall {
+					_, err = f.alice.Deny(ctx, matterName, "carol")
+				} else {
+					err = f.alice.RemoveFromGroup(ctx, groupName, []string{"carol"})
+				}
+				require.NoError(f, err)
+				stream := bytes.NewReader(f.writeBackup(matterName))
+				require.NoError(f, f.alice.DeleteVolume(ctx, matterName))
+				require.NoError(f, f.alice.PurgeVolume(ctx, matterName))
+				_, err = backup.OpenArchive(ctx, carol, stream)
+				require.ErrorIs(f, err, errcode.PermissionDenied)
+
+				requireExtracted := func(t require.TestingT) {
+					archive, err := backup.OpenArchive(ctx, f.bob, stream)
+					require.NoError(t, err)
+					entries, _, err := archive.ReadDirectory(ctx, format.RootID, nil)
+					require.NoError(t, err)
+					require.Equal(t, "advice", entries[0].Name)
+					require.NoError(t, archive.Close())
+				}
+				if hasWall {
+					knownbug.ExpectFailure(f, "acl7", requireExtracted)
+				} else {
+					requireExtracted(f)
+				}
+			})
+		})
+	}
+}
+
+func TestRestoredVolumeNamesGroupKeyThatIsMissing(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, names := f.Context(), []string{chain.GroupPrefix + groupName, matterName}
+		f.createMatter(wire.Role_WRITER)
+		streams := [][]byte{f.writeBackup(names[0])}
+		for _, name := range names {
+			require.NoError(f, f.alice.RotateKey(ctx, name))
+		}
+		streams = append(streams, f.writeBackup(matterName))
+
+		target := simcluster.Start(f.T, simcluster.Options{})
+		operator := dialOperator(target)
+		for index, name := range names {
+			_, err := backup.Restore(ctx, operator, bytes.NewReader(streams[index]))
+			require.NoError(f, err)
+			require.NoError(f, backup.ConfirmMembers(ctx, operator, name, func([]*wire.Approval) error { return nil }))
+		}
+		_, err := target.Dial("unused", func(config *client.Config) {
+			key := f.bob.Config().Identity.VerifyingKey()
+			config.Identity, config.Trust, config.Network = f.bob.Config().Identity, f.bob.Config().Trust, target.Net.NewHost("bob", rpc.NewMemberPeer(key[:]))
+		}).OpenVolume(ctx, matterName)
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+		require.ErrorContains(f, err, "rekey --rotate")
+	})
+}
