@@ -283,7 +283,7 @@ func TestFailbackReplacesUnfinishedRestore(t *testing.T) {
 		_, err := backup.Write(ctx, source, backup.Source{VolumeName: "acme"}, &archive)
 		require.NoError(t, err)
 		p.west.CrashAll()
-		p.west = simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Primary: p.east})
+		p.west = simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Primary: p.east, NamePrefix: "north-"})
 
 		p.mirrorOnce(p.east, p.west)
 		_, err = backup.Restore(ctx, p.dial(p.east), bytes.NewReader(archive.Bytes()[:archive.Len()-10]))

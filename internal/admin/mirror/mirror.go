@@ -26,6 +26,8 @@ const (
 	DefaultInterval = 15 * time.Second
 	// pollInterval is the period at which the catalog is copied, and the changed volumes are listed.
 	pollInterval = time.Second
+	// releaseInterval is the period of watchCheckpoints.
+	releaseInterval = 20 * time.Second
 	// retryDelay follows a failed round.
 	retryDelay = 2 * time.Second
 	// volumeConcurrency bounds the rounds. First copies, which can take days, have as many again.
@@ -124,6 +126,7 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 	defer m.rounds.Wait()
 	defer cancel()
 	m.rounds.Go(func() { m.watchIncompleteGroups(ctx) })
+	m.rounds.Go(func() { m.watchCheckpoints(ctx) })
 	for range periodic.ImmediateTicks(ctx, min(pollInterval, m.options.Interval)) {
 		if err := m.pollPrimary(ctx); errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 			m.options.Logger.Warn("a cluster is unavailable", "error", err)
@@ -134,6 +137,28 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// watchCheckpoints runs until ctx ends. The standby deletes an unlinked file some time after its round, whose checkpoint
+// then retains the blocks. So such a volume gets another round.
+func (m *mirror) watchCheckpoints(ctx context.Context) {
+	for range periodic.Ticks(ctx, releaseInterval) {
+		changed, _ := listChangedVolumes(ctx, m.standby) // After an error it lacks some, which the next tick finds.
+		m.markBehind(changed)
+	}
+}
+
+// markBehind returns the volumes that it has marked, given the result of listChangedVolumes in either cluster.
+func (m *mirror) markBehind(changed map[uint64]uint64) map[uint64]*volume {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	marked := map[uint64]*volume{}
+	for id, snapshot := range changed {
+		if v := m.volumes[id]; v != nil && snapshot >= v.checkpoint {
+			m.behind[id], marked[id] = v, v
+		}
+	}
+	return marked
 }
 
 func (m *mirror) isSelected(name string) bool {
@@ -194,13 +219,7 @@ func (m *mirror) pollPrimary(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.mutex.Lock()
-	for id, snapshot := range changed {
-		if v := m.volumes[id]; v != nil && snapshot >= v.checkpoint {
-			m.behind[id], exceptions[id] = v, v
-		}
-	}
-	m.mutex.Unlock()
+	maps.Copy(exceptions, m.markBehind(changed))
 	if err := m.copyCatalog(ctx); err != nil {
 		return err
 	}

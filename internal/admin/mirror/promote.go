@@ -134,10 +134,14 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 			fenceTime = time.Now()
 		}
 		_, err = changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
+		leaseEnd := time.Now().Add(wire.ReadLeaseDuration) // Until then a client can answer from its cache.
 		for behindCount := 1; err == nil && behindCount > 0; {
 			behindCount, err = m.catchUp(ctx)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return periodic.Sleep(ctx, time.Until(leaseEnd))
 	})
 	if err != nil {
 		return 0, err

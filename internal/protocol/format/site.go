@@ -10,6 +10,15 @@ const MaxSiteEpoch = 1<<(63-siteEpochShift) - 1
 // starts epoch. It exceeds every value that the former primary can have issued.
 func GetSiteBase(epoch uint32) uint64 { return uint64(epoch) << siteEpochShift }
 
+// GetGenerationBase returns the value from which generation continues after the promotion that starts epoch. A generation from
+// the backup of another cluster can exceed GetSiteBase. It continues in the next range, of which each epoch has its own part.
+func GetGenerationBase(epoch uint32, generation uint64) uint64 {
+	if generation < GetSiteBase(epoch) {
+		return GetSiteBase(epoch)
+	}
+	return GetSiteBase(min(GetSiteEpoch(generation)+1, MaxSiteEpoch)) + uint64(epoch)<<32
+}
+
 // GetSiteEpoch returns the epoch in whose range value lies.
 func GetSiteEpoch(value uint64) uint32 { return uint32(value >> siteEpochShift) }
 

@@ -50,10 +50,16 @@ func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksReq
 	if ended := target.findFreezeDelay(key, request); ended != nil {
 		delays = append(delays, ended)
 	}
-	if len(delays) > 0 {
+	if len(delays) > 0 || request.PreviousSession != 0 {
 		s.commitTasks.Go(func() {
 			for _, ended := range delays {
 				<-ended
+			}
+			if request.PreviousSession != 0 {
+				if err := s.checkPreviousSession(request.PreviousSession); err != nil {
+					reply(nil, err)
+					return
+				}
 			}
 			if s.gate.GetVersion() != accessVersion { // The client sends the request again, through the gate.
 				reply(nil, errcode.New(errcode.Unavailable, "access rights changed while the lock request for file %x waited", request.File))

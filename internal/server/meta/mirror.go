@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -48,7 +50,11 @@ func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *w
 		}
 	}
 	target := s.getVolumeShard(request.Target.Volume)
-	if err := s.admitImport(ctx, request.Target, target); err != nil {
+	var generation uint64
+	for _, record := range request.Records {
+		generation = max(generation, record.Inode.GetGeneration())
+	}
+	if err := s.admitImport(ctx, request.Target, target, generation); err != nil {
 		return nil, err
 	}
 	response, err := proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)
@@ -78,23 +84,62 @@ func (s *Server) handleImportWindow(ctx context.Context, _ rpc.Peer, request *wi
 		return nil, err
 	}
 	target := s.getFileShard(key.File)
-	if err = s.admitImport(ctx, request.Target, target); err == nil {
+	if err = s.admitImport(ctx, request.Target, target, request.State.Generation); err == nil {
 		_, err = proposeCommand[wire.Empty](ctx, target, kindImportWindow, request)
 	}
 	return &wire.Empty{}, err
 }
 
 // admitImport accepts a command of the standby's owner. A later owner first ends that session in every shard.
-// A rollback may use the disks' reserve.
-func (s *Server) admitImport(ctx context.Context, round *wire.ImportTarget, target *shard) error {
-	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) (err error) {
-		round.GenerationBase, err = cluster.CheckRound(reader, round)
-		return err
+// A rollback may use the disks' reserve. generation is the highest that the command imports.
+func (s *Server) admitImport(ctx context.Context, round *wire.ImportTarget, target *shard, generation uint64) error {
+	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		round.GenerationBase = format.GetGenerationBase(cluster.GetSite(reader).GetNextEpoch(), generation)
+		return cluster.CheckRound(reader, round)
 	})
 	if err != nil || round.Snapshot == 0 {
 		return err
 	}
 	return target.group.CheckSpace()
+}
+
+// lowerStandbyFences precedes changes. A failback can replace a keyring with a shorter one, and the repair after a promotion
+// lowers the fences only once clients are admitted.
+func (l *shardLeader) lowerStandbyFences(ctx context.Context, changes []*wire.AccessChange) error {
+	site, err := readLocal(l.node.Group(format.ClusterGroup), cluster.GetSite)
+	if err != nil || site.Role != wire.Site_STANDBY && site.Role != wire.Site_PROMOTING {
+		return err
+	}
+	for _, change := range changes {
+		isAhead, err := readLocal(l.group, func(reader kv.Reader) bool {
+			volume := format.VolumeID(change.Volume)
+			return change.KeyEpoch != 0 && content.LoadVolumeFence(reader, volume).KeyEpoch > uint64(change.KeyEpoch) && !content.IsVolumeDeleted(reader, volume)
+		})
+		if err == nil && isAhead {
+			err = l.proposeStep(ctx, kindRepair, &wire.RepairCommand{AccessVersion: change.Version - 1, Volume: change.Volume, KeyEpoch: change.KeyEpoch})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPreviousSession refuses the recovery of locks from before a promotion, because the other site may have granted them since.
+func (s *Server) checkPreviousSession(sessionID uint64) error {
+	ctx, cancel := context.WithTimeout(s.lifetime, timing.CallTimeout)
+	defer cancel()
+	var isStale bool
+	if err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		isStale = cluster.PrecedesPromotion(reader, sessionID)
+		return nil
+	}); err != nil {
+		return errcode.New(errcode.Unavailable, "compare previous_session %d with the last promotion: %v", sessionID, err)
+	}
+	if isStale {
+		return errcode.New(errcode.LockLost, "the file may have been locked in the other site since previous_session %d expired", sessionID)
+	}
+	return nil
 }
 
 // GetMirrorLags returns this server's view of the site and, in a standby, the lag of each volume. One without a whole copy has none.

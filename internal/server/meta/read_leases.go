@@ -78,6 +78,9 @@ func (l *shardLeader) proposeFences(ctx context.Context, changes []*wire.AccessC
 	if _, err := l.server.gate.HandleRefresh(ctx, rpc.Peer{}, nil); err != nil {
 		return err
 	}
+	if err := l.lowerStandbyFences(ctx, changes); err != nil {
+		return err
+	}
 	return l.leases.SuspendVolumes(ctx, volumes, func() error {
 		return l.proposeStep(ctx, kindFollowAccess, &wire.FollowAccessCommand{Changes: changes})
 	})

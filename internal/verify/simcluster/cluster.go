@@ -55,6 +55,8 @@ type Options struct {
 	Observe func(server *Node, caller rpc.Peer, request rpc.Message)
 	// Primary makes the cluster an empty one of the same organization, on the same network. Its servers' names start with "standby-".
 	Primary *Cluster
+	// NamePrefix replaces "standby-", for a third cluster on the network.
+	NamePrefix string
 }
 
 // Cluster is a running cluster. Its methods fail the test on an error. One goroutine at a time may
@@ -94,7 +96,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.identity, _, c.trust, err = keyring.NewOrganization()
 	require.NoError(t, err)
 	if primary := options.Primary; primary != nil {
-		c.Net, c.identity, c.trust, c.namePrefix = primary.Net, primary.identity, primary.trust, "standby-"
+		c.Net, c.identity, c.trust, c.namePrefix = primary.Net, primary.identity, primary.trust, cmp.Or(options.NamePrefix, "standby-")
 	}
 
 	for index := range options.MetaCount {

@@ -139,15 +139,15 @@ func beginRound(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume)
 	return nil
 }
 
-// CheckRound fails unless the import is part of the owner's round or rollback. It returns wire.ImportTarget.GenerationBase.
-func CheckRound(reader kv.Reader, target *wire.ImportTarget) (generationBase uint64, err error) {
+// CheckRound fails unless the import is part of the owner's round or rollback.
+func CheckRound(reader kv.Reader, target *wire.ImportTarget) (err error) {
 	site, role := GetSite(reader), wire.Site_STANDBY
 	if target.Snapshot == 0 {
 		role = wire.Site_PROMOTING
 	} else if !containsSnapshot(loadMirrored(reader, target.Volume).Pending, target.Snapshot) {
 		err = errcode.New(errcode.Conflict, "volume %016x has no round for snapshot %d", target.Volume, target.Snapshot)
 	}
-	return format.GetSiteBase(site.GetNextEpoch()), cmp.Or(checkOwner(site, role, target.Session), err)
+	return cmp.Or(checkOwner(site, role, target.Session), err)
 }
 
 // cutRound needs no freeze, because the mirror's imports have ended, and a shard ignores a late one.
@@ -155,7 +155,7 @@ func (s *service) cutRound(ctx context.Context, request *wire.SiteCommand_Volume
 	id, isCommitted := request.Snapshot.GetId(), false
 	err := s.group.Read(ctx, func(reader kv.Reader) (err error) {
 		if isCommitted = loadMirrored(reader, request.Id).Checkpoint.GetId() == id; !isCommitted {
-			_, err = CheckRound(reader, &wire.ImportTarget{Volume: request.Id, Snapshot: id, Session: session})
+			err = CheckRound(reader, &wire.ImportTarget{Volume: request.Id, Snapshot: id, Session: session})
 		}
 		return err
 	})

@@ -70,6 +70,9 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 			forgetUncutSnapshots(tx, volume.Id, getCutBound(site, mirrored), math.MaxUint64)
 			mirrored.Pending = nil
 		}
+		if version := GetQuotaShares(tx, volume.Id).Version; version > 0 && site.FeatureLevel >= format.FeatureLevel4 { // Imports ignore the shares.
+			storeQuotaShares(tx, &wire.QuotaShares{Volume: volume.Id, Version: version + 1})
+		}
 		mirrored.IsDiverged, mirrored.IsForked = false, false
 		if storeMirrored(tx, volume.Id, mirrored); !site.IsPlanned { // A revocation may be among the lost changes.
 			suspendAfterRecovery(tx, volume)
@@ -79,10 +82,18 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 	if !isFenced {
 		trimCatalogLog(tx, site, catalogPosition.add(tx, 1), catalogPosition.get(tx))
 	}
+	if site.FeatureLevel >= format.FeatureLevel4 {
+		promotionSessionID.raise(tx, highestSessionID.get(tx))
+	}
 	endStaging(tx, site)
 	startRepair(tx)
 	site.Role, site.Epoch, site.OwnerSession = wire.Site_PRIMARY, epoch, 0
 	return nil
+}
+
+// PrecedesPromotion reports whether a session was opened before the cluster last became the primary.
+func PrecedesPromotion(reader kv.Reader, sessionID uint64) bool {
+	return sessionID <= promotionSessionID.get(reader)
 }
 
 // purgeIncomplete removes a volume without a checkpoint, which may be deleted already.

@@ -97,6 +97,8 @@ const (
 	firstLoggedSessionsVersion
 
 	catalogPosition counter = 40
+	// promotionSessionID is the highestSessionID of the last promotion, from feature level 4 on.
+	promotionSessionID counter = 41
 )
 
 func (c counter) get(reader kv.Reader) uint64 {
