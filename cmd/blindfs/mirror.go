@@ -77,10 +77,11 @@ func newMirrorSwitchCommand(app *application) *cobra.Command {
 	var options mirror.Options
 	command := &cobra.Command{
 		Use:   "switch --standby CONFIG",
-		Short: "Fence this cluster and promote its standby, without losing a change",
+		Short: "Fence this cluster and promote its standby, without losing a change of a file",
 		Long: `Switch takes over from a running mirror, copies every volume, and compares the files and snapshots of both clusters.
 Unless they differ, it stops this cluster's service, copies the rest and promotes the standby. If it is
-interrupted, run it again. Then give the clients the standby's meta_addresses.`,
+interrupted, run it again. Then give the clients the standby's meta_addresses. The entries of the trash, the
+file audit and locks stay in this cluster.`,
 		Example: "  blindfs --config primary.toml mirror switch --standby standby.toml --yes",
 		Args:    cobra.NoArgs,
 	}
@@ -92,7 +93,8 @@ interrupted, run it again. Then give the clients the standby's meta_addresses.`,
 		}
 		downtime, err := mirror.Switch(command.Context(), primary.Client, standby.Client, options)
 		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "The standby is the primary, after %v without service. Give the clients its meta_addresses, and restart them.\n", downtime.Round(time.Millisecond))
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The standby is the primary, after %v without service. Give the clients its meta_addresses, and restart them.\n"+
+				"The entries of the trash, the file audit and the snapshots called unmirrored-* stay in this cluster.\n", downtime.Round(time.Millisecond))
 		}
 		return err
 	})

@@ -154,3 +154,27 @@ func TestFormerPrimaryForgetsItsLostKeyEpochsBeforeItServes(t *testing.T) {
 		require.Contains(t, readTree(t, p.openVolume(p.dial(p.east), name)), "/file")
 	})
 }
+
+func TestTrashPolicyFollowsPrimary(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		// replaceRetention returns the previous value.
+		replaceRetention := func(c *simcluster.Cluster, seconds uint32) uint32 {
+			volume := c.OpenVolume(p.newHost())
+			summary, err := volume.GetTrashSummary(t.Context())
+			require.NoError(t, err)
+			previous := summary.Policy.RetentionSeconds
+			summary.Policy.RetentionSeconds = seconds
+			require.NoError(t, volume.SetTrashPolicy(t.Context(), summary.Policy))
+			return previous
+		}
+		replaceRetention(p.east, 100)
+		p.switchSites(p.east, p.west)
+		p.isFailback = true
+		p.startMirror(p.west, p.east, mirror.Options{})
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 100, replaceRetention(p.west, 200))
+		time.Sleep(15 * time.Second)
+		p.promote(p.east)
+		require.EqualValues(t, 200, replaceRetention(p.east, 300))
+	})
+}

@@ -70,6 +70,8 @@ type mirror struct {
 	volumes map[uint64]*volume
 	// behind has the volumes that may differ from their checkpoints.
 	behind map[uint64]*volume
+	// hasNewPolicy has the volumes whose trash policies may differ.
+	hasNewPolicy map[uint64]bool
 }
 
 type volume struct {
@@ -127,6 +129,7 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 	defer cancel()
 	m.rounds.Go(func() { m.watchIncompleteGroups(ctx) })
 	m.rounds.Go(func() { m.watchCheckpoints(ctx) })
+	m.rounds.Go(func() { m.watchTrashPolicies(ctx) })
 	for range periodic.ImmediateTicks(ctx, min(pollInterval, m.options.Interval)) {
 		if err := m.pollPrimary(ctx); errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 			m.options.Logger.Warn("a cluster is unavailable", "error", err)
@@ -177,13 +180,14 @@ func (m *mirror) loadVolumes(ctx context.Context) error {
 			return errcode.New(errcode.NotFound, "volume %q", name)
 		}
 	}
-	m.volumes, m.behind = map[uint64]*volume{}, map[uint64]*volume{}
+	m.volumes, m.behind, m.hasNewPolicy = map[uint64]*volume{}, map[uint64]*volume{}, map[uint64]bool{}
 	for _, source := range sources {
 		copied := copies[source.Id]
 		v := &volume{id: source.Id, name: source.Name, checkpoint: copied.GetCheckpoint().GetId(), isResumed: len(copied.GetPending()) > 0}
 		if v.checkpoint == 0 && !m.isSelected(v.name) {
 			continue
 		}
+		m.hasNewPolicy[v.id] = true
 		// Shards index the changes only of a hidden snapshot that they have.
 		isIndexed := format.IsHiddenSnapshot(v.checkpoint) && source.Checkpoint.GetId() == v.checkpoint
 		if m.volumes[v.id] = v; !isIndexed || len(source.Pending) > 0 || v.isResumed || copied.IsDiverged {
@@ -193,12 +197,15 @@ func (m *mirror) loadVolumes(ctx context.Context) error {
 	return nil
 }
 
-// addVolumes ignores those that it knows.
+// addVolumes takes wire.CatalogPage.Volumes, of which it may know some.
 func (m *mirror) addVolumes(volumes []*wire.MirroredVolume) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, added := range volumes {
-		if m.volumes[added.Id] == nil && m.isSelected(added.Name) {
+		if !m.isSelected(added.Name) {
+			continue
+		}
+		if m.hasNewPolicy[added.Id] = true; m.volumes[added.Id] == nil {
 			v := &volume{id: added.Id, name: added.Name}
 			m.volumes[v.id], m.behind[v.id] = v, v
 		}

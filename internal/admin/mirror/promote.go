@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -137,6 +139,9 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		leaseEnd := time.Now().Add(wire.ReadLeaseDuration) // Until then a client can answer from its cache.
 		for behindCount := 1; err == nil && behindCount > 0; {
 			behindCount, err = m.catchUp(ctx)
+		}
+		if err == nil && m.hasFeatureLevel4() {
+			err = m.copyTrashPolicies(ctx, slices.Collect(maps.Keys(m.volumes)))
 		}
 		if err != nil {
 			return err

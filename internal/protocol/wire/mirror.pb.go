@@ -611,7 +611,7 @@ type CatalogPage struct {
 	FirstScannedKey       []byte   `protobuf:"bytes,4,opt,name=first_scanned_key,json=firstScannedKey,proto3" json:"first_scanned_key,omitempty"`
 	RevokedAdministrators []string `protobuf:"bytes,5,rep,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
 	HasMore               bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The IDs and names of the volumes among the records.
+	// The IDs and names of the volumes among the records, and of those whose trash policy an audit entry of the log concerns.
 	Volumes []*MirroredVolume `protobuf:"bytes,7,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// Those among the records of the log. It needs feature level 4.
 	Deletions     *LoggedDeletions `protobuf:"bytes,40,opt,name=deletions,proto3" json:"deletions,omitempty"`
@@ -1685,8 +1685,10 @@ func (x *ExportRecordsRequest) GetKeys() []*ChangedKey {
 }
 
 type ExportRecordsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*TreeRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*TreeRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// For a request without keys: that of the live volume.
+	TrashPolicy   *TrashPolicy `protobuf:"bytes,40,opt,name=trash_policy,json=trashPolicy,proto3" json:"trash_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1724,6 +1726,13 @@ func (*ExportRecordsResponse) Descriptor() ([]byte, []int) {
 func (x *ExportRecordsResponse) GetRecords() []*TreeRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *ExportRecordsResponse) GetTrashPolicy() *TrashPolicy {
+	if x != nil {
+		return x.TrashPolicy
 	}
 	return nil
 }
@@ -1813,8 +1822,10 @@ type ImportRecordsRequest struct {
 	MarksStaleTrash bool `protobuf:"varint,40,opt,name=marks_stale_trash,json=marksStaleTrash,proto3" json:"marks_stale_trash,omitempty"`
 	// Unless it is 0: also erases the stale records in a page of the trash from this ID on.
 	FirstStaleTrashId uint64 `protobuf:"varint,41,opt,name=first_stale_trash_id,json=firstStaleTrashId,proto3" json:"first_stale_trash_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 4 on: the request only sets this, and needs no round.
+	TrashPolicy   *TrashPolicy `protobuf:"bytes,42,opt,name=trash_policy,json=trashPolicy,proto3" json:"trash_policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRecordsRequest) Reset() {
@@ -1894,6 +1905,13 @@ func (x *ImportRecordsRequest) GetFirstStaleTrashId() uint64 {
 		return x.FirstStaleTrashId
 	}
 	return 0
+}
+
+func (x *ImportRecordsRequest) GetTrashPolicy() *TrashPolicy {
+	if x != nil {
+		return x.TrashPolicy
+	}
+	return nil
 }
 
 type ImportRecordsResponse struct {
@@ -2485,14 +2503,15 @@ const file_mirror_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x03 \x01(\x04R\fbaseSnapshot\x12'\n" +
-	"\x04keys\x18\x04 \x03(\v2\x13.blindfs.ChangedKeyR\x04keys\"F\n" +
+	"\x04keys\x18\x04 \x03(\v2\x13.blindfs.ChangedKeyR\x04keys\"\x7f\n" +
 	"\x15ExportRecordsResponse\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.blindfs.TreeRecordR\arecords\"\x85\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x127\n" +
+	"\ftrash_policy\x18( \x01(\v2\x14.blindfs.TrashPolicyR\vtrashPolicy\"\x85\x01\n" +
 	"\fImportTarget\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xbd\x02\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xf6\x02\n" +
 	"\x14ImportRecordsRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x12\x1f\n" +
@@ -2501,7 +2520,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\fpurges_trash\x18\x04 \x01(\bR\vpurgesTrash\x12&\n" +
 	"\x0fdeletes_at_once\x18\x05 \x01(\bR\rdeletesAtOnce\x12*\n" +
 	"\x11marks_stale_trash\x18( \x01(\bR\x0fmarksStaleTrash\x12/\n" +
-	"\x14first_stale_trash_id\x18) \x01(\x04R\x11firstStaleTrashId\"\xa1\x01\n" +
+	"\x14first_stale_trash_id\x18) \x01(\x04R\x11firstStaleTrashId\x127\n" +
+	"\ftrash_policy\x18* \x01(\v2\x14.blindfs.TrashPolicyR\vtrashPolicy\"\xa1\x01\n" +
 	"\x15ImportRecordsResponse\x12\x1b\n" +
 	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\x12\x1f\n" +
 	"\vhas_garbage\x18\x02 \x01(\bR\n" +
@@ -2563,10 +2583,11 @@ var file_mirror_proto_goTypes = []any{
 	(*ChangedKey)(nil),                  // 28: blindfs.ChangedKey
 	(*Inode)(nil),                       // 29: blindfs.Inode
 	(*VersionedValue)(nil),              // 30: blindfs.VersionedValue
-	(*OperationID)(nil),                 // 31: blindfs.OperationID
-	(*FileState)(nil),                   // 32: blindfs.FileState
-	(*Extent)(nil),                      // 33: blindfs.Extent
-	(*BlockRange)(nil),                  // 34: blindfs.BlockRange
+	(*TrashPolicy)(nil),                 // 31: blindfs.TrashPolicy
+	(*OperationID)(nil),                 // 32: blindfs.OperationID
+	(*FileState)(nil),                   // 33: blindfs.FileState
+	(*Extent)(nil),                      // 34: blindfs.Extent
+	(*BlockRange)(nil),                  // 35: blindfs.BlockRange
 }
 var file_mirror_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Site.role:type_name -> blindfs.Site.Role
@@ -2602,20 +2623,22 @@ var file_mirror_proto_depIdxs = []int32{
 	30, // 30: blindfs.TreeRecord.extended_attributes:type_name -> blindfs.VersionedValue
 	28, // 31: blindfs.ExportRecordsRequest.keys:type_name -> blindfs.ChangedKey
 	16, // 32: blindfs.ExportRecordsResponse.records:type_name -> blindfs.TreeRecord
-	19, // 33: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
-	16, // 34: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
-	19, // 35: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
-	31, // 36: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
-	32, // 37: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
-	33, // 38: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
-	33, // 39: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
-	34, // 40: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
-	26, // 41: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 33: blindfs.ExportRecordsResponse.trash_policy:type_name -> blindfs.TrashPolicy
+	19, // 34: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
+	16, // 35: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
+	31, // 36: blindfs.ImportRecordsRequest.trash_policy:type_name -> blindfs.TrashPolicy
+	19, // 37: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
+	32, // 38: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
+	33, // 39: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
+	34, // 40: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
+	34, // 41: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
+	35, // 42: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
+	26, // 43: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_mirror_proto_init() }

@@ -44,12 +44,19 @@ func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *w
 	if err := namespace.ValidateImport(request); err != nil {
 		return nil, err
 	}
-	if request.MarksStaleTrash || request.FirstStaleTrashId != 0 || slices.ContainsFunc(request.Records, (*wire.TreeRecord).GetIsIncomplete) {
+	if request.MarksStaleTrash || request.FirstStaleTrashId != 0 || request.TrashPolicy != nil || slices.ContainsFunc(request.Records, (*wire.TreeRecord).GetIsIncomplete) {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
 			return nil, err
 		}
 	}
 	target := s.getVolumeShard(request.Target.Volume)
+	if request.TrashPolicy != nil {
+		err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckStandbyOwner(reader, request.Target.Session) })
+		if err != nil {
+			return nil, err
+		}
+		return proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)
+	}
 	var generation uint64
 	for _, record := range request.Records {
 		generation = max(generation, record.Inode.GetGeneration())

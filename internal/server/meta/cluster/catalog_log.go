@@ -146,6 +146,10 @@ func (s *service) handleReadCatalog(ctx context.Context, _ rpc.Peer, request *wi
 	for _, record := range page.Records {
 		if record.Key[0] == prefixVolume && !record.IsDeleted {
 			page.Volumes = append(page.Volumes, &wire.MirroredVolume{Id: wire.DecodeStored[wire.Volume](record.Value).Id, Name: string(record.Key[1:])})
+		} else if record.Key[0] == prefixAuditEntry && len(page.FirstScannedKey) == 0 {
+			if entry := wire.DecodeStored[wire.AuditEntry](record.Value); entry.GetAction() == wire.AuditEntry_SET_TRASH_POLICY {
+				page.Volumes = append(page.Volumes, &wire.MirroredVolume{Id: entry.Volume, Name: entry.VolumeName})
+			}
 		}
 	}
 	return page, err

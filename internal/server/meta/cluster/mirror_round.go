@@ -150,6 +150,11 @@ func CheckRound(reader kv.Reader, target *wire.ImportTarget) (err error) {
 	return cmp.Or(checkOwner(site, role, target.Session), err)
 }
 
+// CheckStandbyOwner fails unless the cluster is a standby that session owns.
+func CheckStandbyOwner(reader kv.Reader, session uint64) error {
+	return checkOwner(GetSite(reader), wire.Site_STANDBY, session)
+}
+
 // cutRound needs no freeze, because the mirror's imports have ended, and a shard ignores a late one.
 func (s *service) cutRound(ctx context.Context, request *wire.SiteCommand_Volume, session uint64) error {
 	id, isCommitted := request.Snapshot.GetId(), false

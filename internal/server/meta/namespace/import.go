@@ -56,6 +56,9 @@ func ExportRecords(live kv.Reader, request *wire.ExportRecordsRequest) (*wire.Ex
 		return nil, err
 	}
 	t, response, size := treeReader{reader, volume}, &wire.ExportRecordsResponse{}, 0
+	if len(request.Keys) == 0 {
+		response.TrashPolicy = treeReader{live, volume}.loadTrashSummary().Policy
+	}
 	for _, key := range request.Keys {
 		if err := validateChangedKey(key); err != nil {
 			return nil, err
@@ -91,6 +94,9 @@ func ValidateImport(request *wire.ImportRecordsRequest) error {
 			err = cmp.Or[error](err, errcode.New(errcode.InvalidArgument, "inode %x has type %d", record.Key.GetFile(), inode.Type))
 		}
 	}
+	if request.TrashPolicy != nil {
+		err = cmp.Or(err, validateTrashPolicy(request.TrashPolicy))
+	}
 	if err == nil && request.ShardCount == 0 {
 		return errcode.New(errcode.InvalidArgument, "shard count is 0")
 	}
@@ -107,6 +113,12 @@ func ImportRecords(tx kv.Writer, entry consensus.Entry, request *wire.ImportReco
 	}
 	t := newTreeWriter(&preservingWriter{Writer: tx}, format.VolumeID(request.Target.Volume), entry).withCommand(&wire.NamespaceCommand{ShardCount: request.ShardCount})
 	response := &wire.ImportRecordsResponse{}
+	if request.TrashPolicy != nil {
+		summary := t.loadTrashSummary()
+		summary.Policy = request.TrashPolicy
+		t.storeTrashSummary(summary)
+		return response, nil
+	}
 	if request.PurgesTrash {
 		var ids []uint64
 		for _, record := range t.scanTrash(t.loadTrashSummary().FirstId, cleanupBatchSize) {

@@ -1,0 +1,9 @@
+# site10: one file stopped its volume's mirror for good (also rep1)
+
+Found by a model testing the mirror.
+
+- **Symptom:** after a lost block, or a file that did not fit, the lag grew for ever, even after the file was purged.
+- **Cause:** the round retried one hidden snapshot.
+- **Fix:** a lost block is imported under a write ID that no server has, so it reads as missing and every comparison finds it. After a lack of space, the next attempt takes a new snapshot.
+- **Cost:** a member's snapshot with an oversized file still delays its volume until it is deleted.
+- **Test:** `TestUnreadableBlocksStopNoOtherFile`, `TestRemovalOfOversizedFileResumesMirror`.
