@@ -62,7 +62,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 					return pprof.StopCPUProfile
 				}
 			}
-			configureBusyHeap(benchMemoryLimit)
+			configureGarbageCollector(benchMemoryLimit)
 			configureLoadGenerator(file.MetaAddresses)
 			result, err := bench.Run(command.Context(), options)
 			if result == nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"os"
 	"runtime/debug"
 )
@@ -17,9 +16,6 @@ const (
 // defaultCacheBytes is what a server of either role takes without cache_bytes.
 const defaultCacheBytes = 512 << 20
 
-// maxHugeHeapSize bounds the runtime's tables for a heap that is still unused, which take 1 MiB per GiB.
-const maxHugeHeapSize = min(16<<30, math.MaxInt/4)
-
 // configureGarbageCollector trades memory for CPU time up to memoryLimit. The environment variables
 // GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(memoryLimit int64) {
@@ -31,8 +27,6 @@ func configureGarbageCollector(memoryLimit int64) {
 	}
 }
 
-// configureBusyHeap is configureGarbageCollector for a process that need not return memory to the system when it is idle.
-func configureBusyHeap(memoryLimit int64) {
-	configureGarbageCollector(memoryLimit)
-	enableHugePages(int(min(memoryLimit, debug.SetMemoryLimit(-1), maxHugeHeapSize)))
-}
+// limitCacheBytes keeps the caches to 4/7 of memoryLimit. They take up to 1.3 times their budget, and near the limit the
+// collector runs continuously (journal/bugs/heap1-cache-fills-memory-limit.md).
+func limitCacheBytes(cacheBytes, memoryLimit int64) int64 { return min(cacheBytes, memoryLimit/7*4) }

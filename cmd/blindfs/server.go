@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -70,7 +71,8 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 	if err != nil {
 		return err
 	}
-	configureBusyHeap(memoryLimit + cmp.Or(server.CacheBytes, defaultCacheBytes))
+	configureGarbageCollector(memoryLimit + cmp.Or(server.CacheBytes, defaultCacheBytes))
+	server.CacheBytes = limitCacheBytes(server.CacheBytes, debug.SetMemoryLimit(-1))
 	logger, err := f.newLogger(command.ErrOrStderr())
 	if err != nil {
 		return err

@@ -9,11 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
+	"github.com/blindfs/blindfs/internal/base/eintr"
 )
 
 // createAnonymousFile needs /proc, and a file system with O_TMPFILE.
 func createAnonymousFile(destination string) (*pendingFile, error) {
-	descriptor, err := unix.Open(filepath.Dir(destination), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	descriptor, err := eintr.RetryQuery(func() (int, error) {
+		return unix.Open(filepath.Dir(destination), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +26,9 @@ func createAnonymousFile(destination string) (*pendingFile, error) {
 		return nil, err
 	}
 	file.link = func(path string) error {
-		if err := unix.Linkat(unix.AT_FDCWD, file.path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
+		if err := eintr.RetryCall(func() error {
+			return unix.Linkat(unix.AT_FDCWD, file.path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
+		}); err != nil {
 			return &fs.PathError{Op: "link", Path: path, Err: err}
 		}
 		// The directory's fsync need not store the link count.

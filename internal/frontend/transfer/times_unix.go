@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/base/eintr"
 )
 
 // Chtimes takes a zero accessTime as the current time.
@@ -26,7 +28,7 @@ func setLocalTimes(path string, accessTime, modifyTime time.Time, flags int) err
 	modify, modifyErr := unix.TimeToTimespec(modifyTime)
 	err := cmp.Or(accessErr, modifyErr)
 	if err == nil {
-		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{access, modify}, flags)
+		err = eintr.RetryCall(func() error { return unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{access, modify}, flags) })
 	}
 	if err != nil {
 		return &fs.PathError{Op: "chtimes", Path: path, Err: err}

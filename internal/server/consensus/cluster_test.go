@@ -102,6 +102,8 @@ type testServer struct {
 	syncDelay atomic.Int64
 	syncFails atomic.Bool
 	applyGate atomic.Pointer[chan struct{}]
+	// isDiskFull fails the writes of all files but the log.
+	isDiskFull atomic.Bool
 	// diskUsage, if set, is what the disk reports.
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 }
@@ -119,6 +121,9 @@ func (f sizedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 func (s *testServer) injectDiskFault(operation errorfs.Op) error {
+	if s.isDiskFull.Load() && operation.Kind == errorfs.OpFileWrite {
+		return syscall.ENOSPC
+	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 	if !isSync || path.Base(path.Dir(operation.Path)) != logDirectoryName {
 		return nil

@@ -111,7 +111,7 @@ func (n *Node) openContinuity() (err error) {
 	}
 	if err := n.writeContinuityFile(next); err != nil {
 		c.counter[fileTokenWord].Store(0)
-		// A full disk must not keep the server from starting. Its claims void the old file.
+		// The server's claims void the old file.
 		n.logger.Warn("the next start cannot prove that the disk is current", "error", err)
 		c.file.Store(&wire.ContinuityFile{Lineage: c.lineage, Witnesses: file.Witnesses})
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -91,13 +92,13 @@ func Start(config Config) (*Node, error) {
 	}
 	n.rounds.initialize(n)
 	n.initializeArchive(config.FS)
+	n.space.fileSystem, n.space.waitWarning.Interval = config.FS, time.Minute
 	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
 	if err := n.openDirectory(hasIdentityFile); err != nil {
 		_ = n.Close()
 		return nil, fmt.Errorf("open metadata directory %s: %w", config.Directory, err)
 	}
-	n.space.canWait.Store(true)
 
 	wire.StepRaft.HandleCall(config.Server, n.handleStepRaft)
 	wire.InstallSnapshot.HandleInline(config.Server, n.handleInstallSnapshot)
@@ -119,6 +120,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runArchiver)
 	n.goroutines.Go(n.runIdentity)
 	n.goroutines.Go(n.runSpaceMonitor)
+	n.goroutines.Go(n.runSpaceReclaimer)
 	n.goroutines.Go(n.runPrerequisiteCopies)
 	return n, nil
 }
@@ -142,6 +144,7 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	if n.database, err = kv.Open(fs, fs.PathJoin(n.config.Directory, stateDirectoryName), n.config.Database); err != nil {
 		return err
 	}
+	n.space.isOpen.Store(true)
 	if err := n.openLog(); err != nil {
 		return err
 	}

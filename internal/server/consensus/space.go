@@ -2,15 +2,19 @@ package consensus
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
 	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
@@ -26,14 +30,21 @@ const (
 	// The log keeps 1/logReserveDivisor of the file system allocated, and at most one segment.
 	logReserveDivisor  = 256
 	spaceRetryInterval = 100 * time.Millisecond
+	// A disk that is low compacts its database once the deleted keys take 1/minGarbageDivisor of the reserve.
+	minGarbageDivisor    = 16
+	spaceReclaimInterval = 5 * time.Second
 )
 
 // spaceState tracks which servers have less free disk space than their reserve. If another program fills
 // the disk regardless, the log uses the space that it has allocated in advance, and other writes wait.
 type spaceState struct {
 	isLow atomic.Bool
-	// canWait is set once Start has opened the disk. Nothing could interrupt a wait before that.
-	canWait atomic.Bool
+	// fileSystem is Config.FS without the waits.
+	fileSystem vfs.FS
+	// isOpen is set once Start has opened the database.
+	isOpen atomic.Bool
+	// waitWarning is for a write that waits for space.
+	waitWarning rate.Sometimes
 	// lowGroups marks the groups in which no quorum can be formed without a server that is low on space.
 	lowGroups [topology.MaxGroupCount]atomic.Bool
 }
@@ -47,9 +58,11 @@ func (g *Group) CheckSpace() error {
 	return nil
 }
 
-func isBelowReserve(usage vfs.DiskUsage) bool {
-	return usage.AvailBytes < min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+func getReserveBytes(usage vfs.DiskUsage) uint64 {
+	return min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
 }
+
+func isBelowReserve(usage vfs.DiskUsage) bool { return usage.AvailBytes < getReserveBytes(usage) }
 
 // getArchiveFreeBytes returns how much the archive may grow, or if negative, how much it must shrink.
 func (n *Node) getArchiveFreeBytes() int64 {
@@ -67,7 +80,31 @@ func (n *Node) getLogReserveBytes() int64 {
 
 // waitForSpace reports whether a write that lacked space should be repeated, after a delay.
 func (n *Node) waitForSpace() bool {
-	return n.space.canWait.Load() && periodic.Sleep(n.ctx, spaceRetryInterval) == nil
+	n.space.waitWarning.Do(func() {
+		n.logger.Warn("the disk is full; waiting for free space", "directory", n.config.Directory)
+	})
+	// The log removes its spares when it opens, which follows the database.
+	if !n.space.isOpen.Load() {
+		if err := segmentlog.ReleaseSpace(n.space.fileSystem, n.config.FS.PathJoin(n.config.Directory, logDirectoryName)); err != nil {
+			n.logger.Debug("the Raft log has released no space", "error", err)
+		}
+	}
+	return periodic.Sleep(n.ctx, spaceRetryInterval) == nil
+}
+
+// runSpaceReclaimer frees the space of deleted keys while the disk is low. Both the checkpoints and the database's own
+// compactions follow further writes, which are then refused.
+func (n *Node) runSpaceReclaimer() {
+	for range periodic.ImmediateTicks(n.ctx, spaceReclaimInterval) {
+		if !n.space.isLow.Load() {
+			continue
+		}
+		usage, _ := n.config.FS.GetDiskUsage(n.config.Directory) // Without a size, any garbage counts.
+		if err := n.database.ReclaimSpace(n.ctx, getReserveBytes(usage)/minGarbageDivisor); err != nil {
+			n.fail(fmt.Errorf("free the space of deleted keys: %w", err))
+			return
+		}
+	}
 }
 
 // runSpaceMonitor polls the disk and the peers. Their answers also say which entries need to be kept.
@@ -77,6 +114,12 @@ func (n *Node) runSpaceMonitor() {
 			isLow := isBelowReserve(usage)
 			if wasLow := n.space.isLow.Swap(isLow); isLow && !wasLow {
 				n.logger.Warn("the disk is nearly full", "available_bytes", usage.AvailBytes)
+			}
+			// The last spare has the space that the log allocates in advance.
+			if isLow {
+				if err := n.log.TrimSpares(1, math.MaxInt64); err != nil {
+					n.fail(fmt.Errorf("remove the spares of the Raft log: %w", err))
+				}
 			}
 		}
 		view := n.getView()

@@ -163,6 +163,8 @@ func Truncate(file vfs.File, size int64) error {
 	switch file := file.(type) {
 	case guardedFile:
 		return file.guard.runOperation(func() error { return Truncate(file.File, size) })
+	case interruptRetryingFile:
+		return Truncate(file.File, size)
 	case interface{ Truncate(int64) error }:
 		return file.Truncate(size)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/topology"
 	"github.com/blindfs/blindfs/internal/server/witness"
@@ -80,7 +81,7 @@ type Config struct {
 func (config *Config) applyDefaults() error {
 	config.ShardCount = cmp.Or(config.ShardCount, DefaultShardCount)
 	config.PlacementGroupCount = cmp.Or(config.PlacementGroupCount, DefaultPlacementGroupCount)
-	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.FS = cmp.Or(config.FS, disk.NewInterruptRetryingFS(vfs.Default))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.PollInterval = cmp.Or(config.PollInterval, 250*time.Millisecond)
 	config.FeedRetention = cmp.Or(config.FeedRetention, 10*time.Minute)

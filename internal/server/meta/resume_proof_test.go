@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
 	"github.com/blindfs/blindfs/internal/server/witness"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -141,5 +142,22 @@ func TestDiagnosisNamesResumeWhileMajorityRuns(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			require.ErrorContains(s, metaclient.DiagnoseOutage(s.Context(), pool, s.cluster.GetMetaAddresses()), expected)
 		}
+	})
+}
+
+// Each of three machines has a metadata and a storage server.
+func TestOneOfTwoMachinesRebootsCleanly(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 3, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s := &restartScenario{T: t, cluster: cluster}
+		s.requireService()
+		time.Sleep(5 * time.Second)
+		applyToNodes((*simcluster.Node).Crash, cluster.Meta[2], cluster.Storage[2])
+		for _, action := range []func(*simcluster.Node){(*simcluster.Node).Stop, (*simcluster.Node).Reboot, (*simcluster.Node).Start} {
+			applyToNodes(action, cluster.Meta[0], cluster.Storage[0])
+		}
+		time.Sleep(10 * time.Second)
+		knownbug.ExpectFailure(t, "lin4", func(t require.TestingT) { require.True(t, getConsensusStatus(cluster.Meta[0]).CaughtUp) })
+		require.NoError(t, s.runResumeCommand())
+		s.requireService()
 	})
 }

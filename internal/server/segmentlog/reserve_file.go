@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,6 +67,32 @@ func (l *Log) ResizeReserveFiles(size int64) error {
 			return err
 		}
 	}
+}
+
+// ReleaseSpace is for the directory of a log that is not open. It removes the spares, or else halves a reserve file, so
+// that a start on a full disk can write.
+func ReleaseSpace(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	l := &Log{options: Options{FS: fileSystem, Directory: directory}}
+	hasSpares := false
+	for _, name := range names {
+		if strings.HasSuffix(name, spareSuffix) {
+			hasSpares, err = true, errors.Join(err, l.removeFile(fileSystem.PathJoin(directory, name)))
+		} else if f, isReserve := parseReserveName(name); isReserve {
+			l.addReserveFile(f)
+		}
+	}
+	f, found := l.takeReserveFile(0)
+	if hasSpares || !found {
+		return err
+	}
+	if err := l.removeFile(l.getReservePath(f)); err != nil || f.allocatedSize/2 < minReserveFileBytes {
+		return err
+	}
+	return l.prepareReserveFile(reserveFile{id: f.id, allocatedSize: roundUpToPage(f.allocatedSize / 2)})
 }
 
 // growDirectory leaves room for new names, because a rename that extends the directory fails on a full

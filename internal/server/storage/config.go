@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/pki"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/storage/drive"
 	"github.com/blindfs/blindfs/internal/server/storage/fragment"
 	"github.com/blindfs/blindfs/internal/server/witness"
@@ -99,7 +100,7 @@ func (config *Config) validate() error {
 func (config *Config) setDefaults() {
 	config.Memory = cmp.Or(config.Memory, &witness.Memory{})
 	if config.FS == nil {
-		config.FS = vfs.Default
+		config.FS = disk.NewInterruptRetryingFS(vfs.Default)
 	}
 	if config.WallClock == nil {
 		config.WallClock = time.Now

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/base/eintr"
 )
 
 const cellSize = unsafe.Sizeof(Cell{})
@@ -19,7 +19,7 @@ func mapCell(path string) (*Cell, error) {
 	}
 	defer file.Close()
 	// A store into a hole of a full file system would raise SIGBUS.
-	if err := disk.RetryInterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, int64(cellSize)) }); err != nil {
+	if err := eintr.RetryCall(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, int64(cellSize)) }); err != nil {
 		return nil, fmt.Errorf("allocate %s: %w", path, err)
 	}
 	address, err := unix.MmapPtr(int(file.Fd()), 0, nil, cellSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

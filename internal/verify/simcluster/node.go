@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/server/witness"
+	"github.com/blindfs/blindfs/internal/verify/badsector"
 )
 
 // Node is a metadata or storage server.
@@ -23,6 +24,8 @@ type Node struct {
 	Name string
 	// Disk can be replaced while the node is down, with an empty one or a result of CopyDisk.
 	Disk *vfs.MemFS
+	// BadSectors apply to the files of a storage server.
+	BadSectors badsector.Set
 
 	cluster *Cluster
 	role    rpc.Role
@@ -171,7 +174,7 @@ func (n *Node) newStorageConfig() storage.Config {
 		Name:          n.Name,
 		ListenAddress: n.GetAddress(),
 		MetaAddresses: n.cluster.GetMetaAddresses(),
-		FS:            errorfs.Wrap(faultyFS{n.Disk, &n.faults}, errorfs.InjectorFunc(n.injectDriveError)),
+		FS:            errorfs.Wrap(faultyFS{n.BadSectors.Wrap(n.Disk), &n.faults}, errorfs.InjectorFunc(n.injectDriveError)),
 		WallClock:     n.readWallClock,
 		Memory:        n.memory,
 		Network:       n.newNetwork(),

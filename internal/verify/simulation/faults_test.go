@@ -54,6 +54,7 @@ func (s *simulation) injectFaults() {
 	for index := range faults {
 		faults[index] = choose(i.random, allFaults)
 	}
+	faults = append(faults, s.extraFaults...)
 	maxGap := choose(i.random, []time.Duration{time.Second, 2 * time.Second, 4 * time.Second})
 	for endTime := time.Now().Add(faultDuration); time.Now().Before(endTime); {
 		i.waitForBurst(drawDuration(i.random, maxGap))
@@ -258,6 +259,14 @@ func (i *injector) restartServer(node *simcluster.Node) {
 }
 
 func (i *injector) replaceMetaDisk() func() {
+	if node := i.chooseStaleMeta(); node != nil {
+		return i.replaceDisk(node)
+	}
+	return nil
+}
+
+// chooseStaleMeta returns a metadata server that may lose synced data now, or nil.
+func (i *injector) chooseStaleMeta() *simcluster.Node {
 	node := choose(i.random, i.cluster.Meta)
 	for stale := range i.staleMeta {
 		if i.getConsensusStatus(stale).GetCaughtUp() {
@@ -268,7 +277,7 @@ func (i *injector) replaceMetaDisk() func() {
 		return nil
 	}
 	i.staleMeta[node] = true
-	return i.replaceDisk(node)
+	return node
 }
 
 func (i *injector) replaceStorageDisk() func() { return i.replaceDisk(i.staleStorage) }

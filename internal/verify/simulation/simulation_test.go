@@ -87,6 +87,8 @@ type simulation struct {
 	lasting *lastingWorkload
 	// replicaCount is 0 in a run without shard moves, and otherwise the fewest replicas that a shard ever has.
 	replicaCount int
+	// extraFaults are among the faults of every seed.
+	extraFaults []fault
 }
 
 func (s *simulation) run(t *testing.T) {

@@ -126,3 +126,24 @@ func TestTruncatesAndDeletionsFreeSpaceWhileAnotherProgramTakesAll(t *testing.T)
 		})
 	}
 }
+
+func TestStartOnFullDiskTakesSpaceFromReserveFiles(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	directory := mountSmallFileSystem(t, "ext4")
+	s := openStore(t, vfs.Default, func(options *Options) { options.Directory = filepath.Join(directory, "store") })
+	mustPut(t, s, newRange(1, 0, 16))
+	require.Eventually(t, func() bool { return s.getSpace().ballastBytes > 0 }, time.Minute, 20*time.Millisecond)
+	require.NoError(t, s.Close())
+	require.NoError(t, s.releaseBallast())
+	competitor, err := os.Create(filepath.Join(directory, "competitor"))
+	require.NoError(t, err)
+	defer competitor.Close()
+	disk := &competingFS{competitor: competitor}
+	disk.isActive.Store(true)
+	disk.takeFreeSpace()
+	timer := time.AfterFunc(time.Minute, func() { _ = competitor.Truncate(0) })
+	s = openStore(t, vfs.Default, func(options *Options) { options.Directory = s.options.Directory })
+	require.True(t, timer.Stop(), "the start waited until the other program had freed its space")
+	requireReadable(t, s, newRange(1, 0, 16))
+	require.NoError(t, putBlocks(s, newRange(2, 0, 1), true))
+}

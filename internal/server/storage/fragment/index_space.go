@@ -5,13 +5,28 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
 
 // waitForSpace reports whether an index write that lacked space should be repeated, after a delay.
 func (s *Store) waitForSpace() bool {
 	s.noteDiskFull()
 	s.indexBlocked.notify()
-	return s.releaseBallast() == nil && periodic.Sleep(s.ctx, indexRetryDelay) == nil
+	s.waitWarning.Do(func() {
+		s.options.Logger.Warn("the disk is full; waiting for free space", "directory", s.options.Directory)
+	})
+	if s.releaseBallast() != nil {
+		return false
+	}
+	// Only an open store can free space, so a start takes some from the log.
+	s.logOpenLock.acquire()
+	if s.log == nil {
+		if err := segmentlog.ReleaseSpace(s.options.FS, s.getPath("log")); err != nil {
+			s.options.Logger.Debug("the log has released no space", "error", err)
+		}
+	}
+	s.logOpenLock.release()
+	return periodic.Sleep(s.ctx, indexRetryDelay) == nil
 }
 
 // runIndexMonitor is a task of its own, because Pebble's Metrics waits for a write to the manifest, and

@@ -5,6 +5,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/server/disk"
 	"github.com/blindfs/blindfs/internal/server/segmentlog"
 )
 
@@ -19,16 +20,9 @@ func (s *Store) recoverState() (err error) {
 	if err := s.loadCheckpoint(); err != nil {
 		return err
 	}
-	s.log, err = segmentlog.Open(segmentlog.Options{
-		FS:               s.options.FS,
-		Directory:        s.getPath("log"),
-		SegmentSize:      s.options.SegmentSize,
-		MaxSpareSegments: int(min(maxSpareBytes/int64(s.options.SegmentSize), 256)),
-		Executor:         s.options.Executor,
-		MinSegment:       s.applied.Segment + 1,
-
-		ToleratesUnreadablePages: true,
-	})
+	for err = s.openLog(); disk.LacksSpace(err) && s.waitForSpace(); {
+		err = s.openLog()
+	}
 	if err != nil {
 		return err
 	}
@@ -41,6 +35,22 @@ func (s *Store) recoverState() (err error) {
 	}
 	s.space.roundUsedBytes = s.log.GetUsage().RecordBytes
 	return cmp.Or(s.measureIndex(), s.refreshSpace())
+}
+
+func (s *Store) openLog() (err error) {
+	s.logOpenLock.acquire()
+	defer s.logOpenLock.release()
+	s.log, err = segmentlog.Open(segmentlog.Options{
+		FS:               s.options.FS,
+		Directory:        s.getPath("log"),
+		SegmentSize:      s.options.SegmentSize,
+		MaxSpareSegments: int(min(maxSpareBytes/int64(s.options.SegmentSize), 256)),
+		Executor:         s.options.Executor,
+		MinSegment:       s.applied.Segment + 1,
+
+		ToleratesUnreadablePages: true,
+	})
+	return err
 }
 
 func (s *Store) loadCheckpoint() error {

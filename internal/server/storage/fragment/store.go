@@ -33,6 +33,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/blindfs/blindfs/internal/base/admission"
 	"github.com/blindfs/blindfs/internal/base/executor"
@@ -98,6 +99,9 @@ type Store struct {
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
 	indexCompactionNeeded, indexBlocked                          signal
 	manifestGuard                                                disk.ManifestGuard
+	// logOpenLock is held to open the log, and to change its directory before that.
+	logOpenLock semaphore
+	waitWarning rate.Sometimes
 	// reserveLock serializes the puts that go to the log's reserve files.
 	reserveLock semaphore
 	// isFlushed and pendingFlush are guarded by checkpointLock.
@@ -150,6 +154,8 @@ func Open(options Options) (*Store, error) {
 		indexBlocked:          make(signal, 1),
 		manifestGuard:         disk.NewManifestGuard(),
 		bulkGate:              newBulkGate(),
+		logOpenLock:           make(semaphore, 1),
+		waitWarning:           rate.Sometimes{Interval: time.Minute},
 		markerErrors:          map[string]error{},
 		markerLock:            make(semaphore, 1),
 		reserveLock:           make(semaphore, 1),
