@@ -93,7 +93,7 @@ func Start(config Config) (*Node, error) {
 	n.rounds.initialize(n)
 	n.initializeArchive(config.FS)
 	n.space.fileSystem, n.space.waitWarning.Interval = config.FS, time.Minute
-	n.config.FS = disk.NewSpaceRetryingFS(config.FS, n.waitForSpace)
+	n.config.FS = disk.NewCompactionCancelingFS(config.FS, n.waitForSpace)
 	n.closeOnce = sync.OnceValue(n.close)
 	if err := n.openDirectory(hasIdentityFile); err != nil {
 		_ = n.Close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -31,7 +32,8 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(err
 		DisableWAL:         true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) { // An excision cancels a flush, which Pebble repeats.
+				// An excision cancels a flush, which Pebble repeats.
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, ErrCompactionLacksSpace) {
 					fail(err)
 				}
 			},
@@ -42,6 +44,28 @@ func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(err
 	// The data is mostly ciphertext and random IDs.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return options
+}
+
+// OpenPebble is pebble.Open that refuses tables which are newer than the manifest's sequence number. A new manifest has
+// that number only in its second record, which Pebble drops as a torn tail if it is damaged. The tables' keys would be
+// invisible at first, and return over newer values as the number grows.
+func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	batch := database.NewBatch() // It has no key, and only reveals the next number.
+	levels, err := database.SSTables()
+	err = errors.Join(err, batch.LogData(nil, nil), batch.Commit(pebble.NoSync))
+	for _, table := range slices.Concat(levels...) {
+		if err == nil && table.LargestSeqNum >= batch.SeqNum() {
+			err = fmt.Errorf("the manifest is damaged: table %s has sequence number %d, expected one below %d", table.FileNum, table.LargestSeqNum, batch.SeqNum())
+		}
+	}
+	if err = errors.Join(err, batch.Close()); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
 }
 
 // optionalUsageFS keeps a failed statfs from becoming a background error. Pebble then uses the last result.

@@ -105,7 +105,7 @@ func Open(fs vfs.FS, directory string, options Options) (*DB, error) {
 	db.pebbleOptions.Cache = blockCache
 
 	var err error
-	if db.pebble, err = pebble.Open(directory, db.pebbleOptions); err != nil {
+	if db.pebble, err = disk.OpenPebble(directory, db.pebbleOptions); err != nil {
 		return nil, fmt.Errorf("open metadata database %s: %w", directory, err)
 	}
 	if err := db.resetRestoreDirectory(); err != nil {

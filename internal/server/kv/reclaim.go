@@ -3,8 +3,11 @@ package kv
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // ReclaimSpace makes every Update durable, and frees the disk space of deleted keys if that is at least minGarbageBytes.
@@ -27,7 +30,7 @@ func (db *DB) ReclaimSpace(ctx context.Context, minGarbageBytes uint64) error {
 			if bytes.Compare(start, end) >= 0 {
 				continue
 			}
-			if err := db.pebble.Compact(ctx, start, end, false); err != nil {
+			if err := db.pebble.Compact(ctx, start, end, false); err != nil && !errors.Is(err, disk.ErrCompactionLacksSpace) {
 				return err
 			}
 			start = end

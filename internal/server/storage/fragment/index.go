@@ -52,7 +52,7 @@ func (s *Store) openIndex() (*pebble.DB, error) {
 	if err := s.removeCorruptIndex(); err != nil {
 		return nil, err
 	}
-	index, err := pebble.Open(s.getPath("index"), options)
+	index, err := disk.OpenPebble(s.getPath("index"), options)
 	if err != nil {
 		return nil, s.recordIndexError(err, isIndexDamage(err))
 	}
