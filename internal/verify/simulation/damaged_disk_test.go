@@ -33,7 +33,7 @@ func listFiles(node *simcluster.Node, directory, pattern string) (paths []string
 	return paths
 }
 
-// damageSectors makes pages of a fragment log unreadable, for a while or for good. A crash or a rebuild may follow.
+// damageSectors makes pages of a fragment log unreadable, for a while or until all faults end. A crash or a rebuild may follow.
 func (i *injector) damageSectors() func() {
 	node := i.staleStorage
 	store := path.Join(simcluster.GetDriveDirectory(i.random.IntN(i.driveCount)), "fragments")

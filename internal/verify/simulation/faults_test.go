@@ -74,6 +74,7 @@ func (s *simulation) injectFaults() {
 	for _, pending := range i.repairs {
 		pending.run()
 	}
+	i.staleStorage.BadSectors.Heal() // fsck would be the first to read some of them.
 }
 
 // waitForBurst waits at least delay, until a time at which calls are likely to be in progress.
