@@ -20,9 +20,12 @@ import (
 
 const (
 	spaceCheckInterval = time.Second
-	// The reserve is 1/reserveDivisor of the file system, and at most maxReserveBytes.
-	reserveDivisor  = 16
-	maxReserveBytes = 1 << 30
+	// The reserve is 1/reserveDivisor of the file system, and at most maxReserveBytes. It must hold the flush of what the
+	// log has accepted since a checkpoint, so a small disk gives up to 1/smallReserveDivisor to reach minReserveBytes.
+	minReserveBytes     = 96 << 20
+	smallReserveDivisor = 4
+	reserveDivisor      = 16
+	maxReserveBytes     = 1 << 30
 	// The archive leaves 1/archiveReserveDivisor of the file system free, and at most maxArchiveReserveBytes.
 	// The margin over the reserve covers the writes between two checks, so the archive is gone before a command is refused.
 	archiveReserveDivisor  = 8
@@ -59,7 +62,7 @@ func (g *Group) CheckSpace() error {
 }
 
 func getReserveBytes(usage vfs.DiskUsage) uint64 {
-	return min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+	return min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), usage.TotalBytes/smallReserveDivisor, maxReserveBytes)
 }
 
 func isBelowReserve(usage vfs.DiskUsage) bool { return usage.AvailBytes < getReserveBytes(usage) }
@@ -70,7 +73,7 @@ func (n *Node) getArchiveFreeBytes() int64 {
 	if err != nil {
 		return n.config.LogArchiveBytes
 	}
-	return int64(usage.AvailBytes) - int64(min(usage.TotalBytes/archiveReserveDivisor, maxArchiveReserveBytes))
+	return int64(usage.AvailBytes) - int64(min(max(usage.TotalBytes/archiveReserveDivisor, getReserveBytes(usage)/4*5), maxArchiveReserveBytes))
 }
 
 func (n *Node) getLogReserveBytes() int64 {
