@@ -70,11 +70,8 @@ func (l *lister) listArgument(ctx context.Context, target location) error {
 	if info.IsDir() && !l.listsDirectoryItself {
 		return l.listDirectory(ctx, target)
 	}
-	report, err := describeFile(ctx, target.volume, target.path, target.path, info)
-	if err == nil {
-		l.printReports([]fileReport{report})
-	}
-	return err
+	l.printReports([]fileReport{describeFile(target.path, info)})
+	return nil
 }
 
 func (l *lister) listDirectory(ctx context.Context, directory location) error {
@@ -98,13 +95,7 @@ func (l *lister) listDirectory(ctx context.Context, directory location) error {
 			damage = errors.Join(damage, fmt.Errorf("%s: %w", directory.path, err))
 			continue
 		}
-		report, err := describeFile(ctx, directory.volume, entryPath, name, info)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue // The link was removed after the listing.
-		} else if err != nil {
-			return err
-		}
-		if reports = append(reports, report); entry.IsDir() && l.isRecursive {
+		if reports = append(reports, describeFile(name, info)); entry.IsDir() && l.isRecursive {
 			subdirectories = append(subdirectories, entryPath)
 		}
 	}

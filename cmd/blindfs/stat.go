@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -36,10 +35,10 @@ type anyYearTime struct{ time.Time }
 
 func (t anyYearTime) MarshalJSON() ([]byte, error) { return json.Marshal(t.Format(time.RFC3339Nano)) }
 
-// describeFile returns the report on the file at path, whose attributes are info.
-func describeFile(ctx context.Context, volume *vfs.Volume, path, name string, info fs.FileInfo) (report fileReport, err error) {
+// describeFile returns the report on the file whose attributes are info.
+func describeFile(name string, info fs.FileInfo) fileReport {
 	attributes := info.Sys().(*vfs.Attributes)
-	report = fileReport{
+	report := fileReport{
 		Name: name, Type: "special", Size: info.Size(), Generation: attributes.Generation, BlockCount: attributes.BlockCount,
 		Mode: info.Mode().String(), UID: attributes.UID, GID: attributes.GID, LinkCount: attributes.LinkCount,
 		ModifyTime: anyYearTime{info.ModTime()}, ChangeTime: attributes.ChangeTime,
@@ -51,10 +50,10 @@ func describeFile(ctx context.Context, volume *vfs.Volume, path, name string, in
 		report.Type = "directory"
 	case fs.ModeSymlink:
 		report.Type = "symlink"
-		report.Target, err = volume.Readlink(ctx, path)
+		report.Target = vfs.GetLinkTarget(info)
 	}
 	report.RawName, report.RawTarget = getRawName(name), getRawName(report.Target)
-	return report, err
+	return report
 }
 
 func newStatCommand(app *application) *cobra.Command {
@@ -69,10 +68,7 @@ func newStatCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := describeFile(command.Context(), target.volume, target.path, target.path, info)
-			if err != nil {
-				return err
-			}
+			report := describeFile(target.path, info)
 			if asJSON {
 				return printJSON(command.OutOrStdout(), report)
 			}

@@ -34,6 +34,20 @@ func IsDirectoryUnchanged(earlier, later fs.FileInfo) bool {
 	return SameFile(earlier, later) && earlier.(*fileInfo).info.ChangeIndex == later.(*fileInfo).info.ChangeIndex
 }
 
+// IsFileUnchanged reports whether two results of one volume describe an inode with the same mode, owner and Windows attributes
+// and, unless it is a directory, the same contents and modification time.
+func IsFileUnchanged(earlier, later fs.FileInfo) bool {
+	if !SameFile(earlier, later) {
+		return false
+	}
+	a, b := earlier.(*fileInfo).info, later.(*fileInfo).info
+	return a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && a.DOSAttributes == b.DOSAttributes && a.BirthTime.Equal(b.BirthTime) &&
+		(a.Mode.IsDir() || a.PlaintextGeneration == b.PlaintextGeneration && a.ModifyTime.Equal(b.ModifyTime))
+}
+
+// GetLinkTarget returns the target of a symbolic link that this package has described, and "" for another type.
+func GetLinkTarget(info fs.FileInfo) string { return info.(*fileInfo).info.Target }
+
 type fileInfo struct {
 	name string
 	info namespace.Info

@@ -22,6 +22,22 @@ func (v *Volume) RemoveIfUnchanged(ctx context.Context, path string, expected Pr
 	return v.changeIf(ctx, expected, func(conditional *Volume) error { return conditional.removePath(ctx, path) })
 }
 
+// RemoveIfInodeUnchanged is like Remove, but fails with [errcode.Conflict] if the file that Lstat returned as expected has
+// left path, or has changed in any way: its contents, entries, links, attributes or extended attributes.
+func (v *Volume) RemoveIfInodeUnchanged(ctx context.Context, path string, expected fs.FileInfo) (err error) {
+	defer wrapPathError(ctx, "remove", path, &err)
+	target, err := v.resolveExisting(ctx, path, keepSymlink)
+	if err == nil {
+		err = target.checkNamed()
+	}
+	if err != nil {
+		return err
+	}
+	return v.replaceGeneration(ctx, target, &expected.(*fileInfo).info, expected.(*fileInfo).info.ChangeIndex, func(conditional *client.Volume) error {
+		return v.replaceTree(conditional).removePath(ctx, path)
+	})
+}
+
 // RenameIfUnchanged is like Rename, with the preconditions of [Volume.RemoveIfUnchanged].
 func (v *Volume) RenameIfUnchanged(ctx context.Context, oldPath, newPath string, expected Preconditions) (err error) {
 	defer wrapLinkError(ctx, "rename", oldPath, newPath, &err)

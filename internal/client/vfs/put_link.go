@@ -71,9 +71,9 @@ func (v *Volume) fetchInheritedAttributes(ctx context.Context, request putReques
 	return attributes, err
 }
 
-// replaceGeneration runs link on condition that target has the generation of expected, and the attributes of its lookup.
-func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *fileInfo, link func(conditional *client.Volume) error) error {
-	condition := namespace.EntryCondition{Parent: target.parent, Name: target.name, Expected: &expected.info, ChangeIndex: target.info.ChangeIndex}
+// replaceGeneration runs link on condition that target has the generation of expected, and changeIndex.
+func (v *Volume) replaceGeneration(ctx context.Context, target location, expected *namespace.Info, changeIndex uint64, link func(conditional *client.Volume) error) error {
+	condition := namespace.EntryCondition{Parent: target.parent, Name: target.name, Expected: expected, ChangeIndex: changeIndex}
 	return v.tree.ChangeIf(ctx, []namespace.EntryCondition{condition}, func(conditional *client.Volume) error {
 		conditional, err := conditional.RequireAncestry(target.listAncestors())
 		if err != nil {
@@ -163,7 +163,7 @@ func (l *uploadLink) tryLink(ctx context.Context) error {
 		return err
 	}
 	if l.expected != nil {
-		return l.replaceGeneration(ctx, target, l.expected, link)
+		return l.replaceGeneration(ctx, target, &l.expected.info, target.info.ChangeIndex, link)
 	}
 	ancestry := target.listAncestors()
 	if !l.request.NoReplace {

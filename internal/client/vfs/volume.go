@@ -234,6 +234,16 @@ func newTimeChange(accessTime, modifyTime time.Time) (change namespace.Attribute
 	return change
 }
 
+// CopyWindowsAttributes gives path the creation time and DOS attributes of source, which is from any volume. It follows a
+// final symbolic link unless source is one.
+func (v *Volume) CopyWindowsAttributes(ctx context.Context, path string, source fs.FileInfo) error {
+	info, policy := source.(*fileInfo).info, followSymlink
+	if info.Mode.Type() == fs.ModeSymlink {
+		policy = keepSymlink
+	}
+	return v.setAttributes(ctx, "setattr", path, policy, namespace.AttributeChange{BirthTime: &info.BirthTime, DOSAttributes: &info.DOSAttributes})
+}
+
 func (v *Volume) setAttributes(ctx context.Context, operation, path string, policy symlinkPolicy, change namespace.AttributeChange) (err error) {
 	defer wrapPathError(ctx, operation, path, &err)
 	target, err := v.resolveExisting(ctx, path, policy)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,8 +19,13 @@ import (
 // system ignores case or Unicode normalization. One file would silently replace the other.
 type aliasDetector struct {
 	directory string
-	// firstNames maps a folded name to the first name that had it.
-	firstNames map[string]string
+	// acceptedNames is indexed by foldName. A file system can take any two of one list for the same entry, and distinguish the others.
+	acceptedNames map[string][]string
+	lstat         func(path string) (fs.FileInfo, error)
+}
+
+func newAliasDetector(directory string) *aliasDetector {
+	return &aliasDetector{directory: directory, acceptedNames: map[string][]string{}, lstat: os.Lstat}
 }
 
 // foldName is equal for the names that some file system takes for one.
@@ -33,9 +39,16 @@ func (d *aliasDetector) checkName(name string) error {
 		return err
 	}
 	folded := foldName(name)
-	first, isCandidate := d.firstNames[folded]
-	if !isCandidate {
-		d.firstNames[folded] = name
+	if err := d.probeAliases(name, d.acceptedNames[folded]); err != nil {
+		return err
+	}
+	d.acceptedNames[folded] = append(d.acceptedNames[folded], name)
+	return nil
+}
+
+// probeAliases fails if the file system takes name for one of candidates.
+func (d *aliasDetector) probeAliases(name string, candidates []string) error {
+	if len(candidates) == 0 {
 		return nil
 	}
 	probe, err := os.MkdirTemp(d.directory, temporaryPattern)
@@ -43,12 +56,16 @@ func (d *aliasDetector) checkName(name string) error {
 		return err
 	}
 	defer os.Remove(probe)
-	if err := os.Mkdir(filepath.Join(probe, first), 0o700); err != nil {
+	if err := os.Mkdir(filepath.Join(probe, name), 0o700); err != nil {
 		return err
 	}
-	defer os.Remove(filepath.Join(probe, first))
-	if _, err := os.Lstat(filepath.Join(probe, name)); err == nil {
-		return fmt.Errorf("the local file system takes name %q for %q", name, first)
+	defer os.Remove(filepath.Join(probe, name))
+	for _, candidate := range candidates {
+		if _, err := d.lstat(filepath.Join(probe, candidate)); err == nil {
+			return fmt.Errorf("the local file system takes name %q for %q", name, candidate)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ package transfer
 // not changed since before its listing, a lookup confirms that it lacks the name, and the entry is still as it was listed.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ import (
 type deletionSet struct {
 	directory item
 	entries   []item
+	// expanded has those of entries that are deleted, and what was below them before the copy of directory. err is that of its listing.
+	expanded []item
+	err      error
 }
 
 // listDestination describes all entries of a directory. A file whose contents are lost has an info too.
@@ -49,7 +53,9 @@ func (c *copier) queueDeletions(ctx context.Context, directory item, entries []f
 	for name, info := range copies {
 		extra := directory.getChild(name)
 		if extra.info = info; !isInSource[name] && !c.isExcluded(extra.source, info.IsDir()) && !c.hasAnyName(ctx, directory, unlistedNames[foldName(name)]) {
-			set.entries = append(set.entries, extra)
+			if set.entries = append(set.entries, extra); set.err == nil {
+				_, set.err = c.expandDeletion(ctx, extra, func(entry item) { set.expanded = append(set.expanded, entry) })
+			}
 		}
 	}
 	if len(set.entries) > 0 {
@@ -84,14 +90,18 @@ func (c *copier) listDeletions(ctx context.Context) (deleted []item, err error) 
 	if len(c.deletions) > 0 && c.failures.getError() != nil {
 		return nil, c.failures.recordUnlessFatal(ctx, errors.New("nothing is deleted, because of the failures above"))
 	}
-	addEntry := func(entry item) {
+	addConfirmedSet := func(ctx context.Context, set deletionSet) error {
+		if err := cmp.Or(set.err, c.confirmDeletions(ctx, set)); err != nil {
+			return err
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		deleted = append(deleted, entry)
+		deleted = append(deleted, set.expanded...)
+		return nil
 	}
 	err = c.runPhase(ctx, func(ctx context.Context) error {
 		for _, set := range c.deletions {
-			if err := c.startTask(ctx, 1, func() error { return c.confirmDeletions(ctx, set, addEntry) }); err != nil {
+			if err := c.startTask(ctx, 1, func() error { return addConfirmedSet(ctx, set) }); err != nil {
 				return err
 			}
 		}
@@ -100,7 +110,7 @@ func (c *copier) listDeletions(ctx context.Context) (deleted []item, err error) 
 	return deleted, err
 }
 
-func (c *copier) confirmDeletions(ctx context.Context, set deletionSet, addEntry func(item)) error {
+func (c *copier) confirmDeletions(ctx context.Context, set deletionSet) error {
 	current, err := c.source.Stat(ctx, set.directory.source)
 	if err != nil {
 		return err
@@ -116,11 +126,6 @@ func (c *copier) confirmDeletions(ctx context.Context, set deletionSet, addEntry
 	}
 	if !isUnchanged {
 		return errcode.New(errcode.Conflict, "nothing is deleted in %s, because %s changed during the copy; repeat the command", set.directory.destination, set.directory.source)
-	}
-	for _, entry := range set.entries {
-		if _, err := c.expandDeletion(ctx, entry, addEntry); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -193,6 +198,10 @@ func removeIfUnchanged(ctx context.Context, side fileSystem, path string, expect
 			err = os.Remove(path)
 		}
 	}
+	return explainKeptEntry(path, err)
+}
+
+func explainKeptEntry(path string, err error) error {
 	if errors.Is(err, errcode.Conflict) || errors.Is(err, errcode.NotEmpty) {
 		return fmt.Errorf("kept %s, which changed during the command: %w", path, err)
 	}

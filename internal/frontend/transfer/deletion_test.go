@@ -149,3 +149,18 @@ func TestMoveKeepsChangedSources(t *testing.T) {
 		require.Equal(t, "added added/file moved moved/file replaced symlink written", listTree(t, destination, "/tree"))
 	})
 }
+
+func TestDeleteKeepsChangedFileInExtraDirectory(t *testing.T) {
+	runInEachDirection(t, func(t *testing.T, c deletionCase) {
+		directory := c.destinationPath + "/a/old/inner"
+		writeEntry(t, c.destination, directory+"/saved", "text")
+		writeEntry(t, c.destination, directory+"/unchanged", "text")
+		c.runDuringCopy("a/kept", func() error {
+			writeEntry(t, c.destination, directory+"/saved", "changed")
+			writeEntry(t, c.destination, directory+"/added", "text")
+			return nil
+		})
+		require.ErrorIs(t, c.run(t.Context(), c.sourcePath, c.destinationPath), errcode.Conflict)
+		require.Equal(t, "a a/kept a/old a/old/inner a/old/inner/added a/old/inner/saved b b/kept", listTree(t, c.destination, c.destinationPath))
+	})
+}

@@ -33,7 +33,7 @@ func newDownloader(volume *vfs.Volume, options Options) *copier {
 	c.copyContent, c.getSourceVersion, c.getDestinationVersion = c.getFile, c.getVolumeVersion, getLocalVersion
 	c.getMode, c.syncDirectory = fs.FileInfo.Mode, atomicfile.SyncDirectory
 	c.newNameCheck = func(directory string) func(string) error {
-		return (&aliasDetector{directory: directory, firstNames: map[string]string{}}).checkName
+		return newAliasDetector(directory).checkName
 	}
 	return c
 }

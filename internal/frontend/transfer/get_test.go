@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +41,7 @@ func TestSparseWriterKeepsContent(t *testing.T) {
 func TestAliasesAreRefusedOnlyWhereTheyCollide(t *testing.T) {
 	for _, names := range [][2]string{{"Readme", "README"}, {"\u00e9", "e\u0301"}} {
 		directory := t.TempDir()
-		detector := &aliasDetector{directory: directory, firstNames: map[string]string{}}
+		detector := newAliasDetector(directory)
 		require.NoError(t, detector.checkName(names[0]))
 		isRefused := detector.checkName(names[1]) != nil
 		for _, name := range names {
@@ -49,6 +51,22 @@ func TestAliasesAreRefusedOnlyWhereTheyCollide(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, map[bool]int{true: 1, false: 2}[isRefused])
 	}
+}
+
+func TestAliasOfAnyEarlierNameIsRefused(t *testing.T) {
+	detector := newAliasDetector(t.TempDir())
+	detector.lstat = func(path string) (os.FileInfo, error) { // It ignores case, but distinguishes ß from ss.
+		entries, err := os.ReadDir(filepath.Dir(path))
+		for _, entry := range entries {
+			if strings.EqualFold(entry.Name(), filepath.Base(path)) {
+				return entry.Info()
+			}
+		}
+		return nil, cmp.Or(err, os.ErrNotExist)
+	}
+	require.NoError(t, detector.checkName("Strasse"))
+	require.NoError(t, detector.checkName("Straße"))
+	require.ErrorContains(t, detector.checkName("straße"), `for "Straße"`)
 }
 
 func TestValidateName(t *testing.T) {

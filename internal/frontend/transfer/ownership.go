@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
@@ -18,7 +20,10 @@ const userNamespace = "user."
 func (c *copier) copyOptionalAttributes(ctx context.Context, entry item, path string) error {
 	isSymlink := entry.info.Mode().Type() == fs.ModeSymlink
 	if c.KeepExtendedAttributes && !isSymlink {
-		attributes, err := c.source.ExtendedAttributes(ctx, entry.source)
+		attributes, err := c.readExtendedAttributes(ctx, entry.source)
+		if c.isMove && err == nil {
+			c.recordMovedAttributes(entry, attributes)
+		}
 		for name, value := range attributes {
 			if err == nil && (strings.HasPrefix(name, userNamespace) || c.isBetweenVolumes()) {
 				err = c.destination.SetExtendedAttribute(ctx, path, name, value)
@@ -29,6 +34,11 @@ func (c *copier) copyOptionalAttributes(ctx context.Context, entry item, path st
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if c.KeepExtendedAttributes && c.isBetweenVolumes() {
+		if err := c.volume.CopyWindowsAttributes(ctx, path, entry.info); err != nil {
 			return err
 		}
 	}
@@ -43,6 +53,13 @@ func (c *copier) copyOptionalAttributes(ctx context.Context, entry item, path st
 		return c.destination.Lchown(ctx, path, uid, gid)
 	}
 	return c.destination.Chown(ctx, path, uid, gid)
+}
+
+// readExtendedAttributes returns those of a source that are data.
+func (c *copier) readExtendedAttributes(ctx context.Context, source string) (map[string][]byte, error) {
+	attributes, err := c.source.ExtendedAttributes(ctx, source)
+	maps.DeleteFunc(attributes, namespace.IsWebDAVLock)
+	return attributes, err
 }
 
 func (localFileSystem) Chown(_ context.Context, path string, uid, gid int) error {

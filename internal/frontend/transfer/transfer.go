@@ -51,7 +51,7 @@ type Options struct {
 	// Exclude holds patterns of path.Match, in which [!...] is [^...], for entries to leave out. One with a slash matches the path below
 	// the source, and any other a name. One that ends in a slash matches only directories.
 	Exclude []string
-	// KeepOwners and KeepExtendedAttributes need Linux, and exclude Resume.
+	// KeepOwners and KeepExtendedAttributes need Linux, and exclude Resume. Between volumes, the latter includes creation times and DOS attributes.
 	KeepOwners, KeepExtendedAttributes bool
 	// Verifier, if not nil, is the volume (of two, the destination) through another client, so that no cache stands in for the servers. After
 	// the copy, the types, contents and link targets of both sides are compared.
@@ -155,6 +155,9 @@ type copier struct {
 	copiedEntries []item
 	isMove        bool
 	failures      failureList
+
+	// movedInodes maps the ID of each copied file and directory to its movedInode, if isMove is set.
+	movedInodes sync.Map
 }
 
 // run copies source, following it if it is a symbolic link.

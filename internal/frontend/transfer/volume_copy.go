@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
@@ -20,22 +18,6 @@ func Copy(ctx context.Context, source *vfs.Volume, sourcePath string, destinatio
 	return newVolumeCopier(source, destination, options).run(ctx, sourcePath, destinationPath)
 }
 
-// Move is Copy with owners and extended attributes, and follows no final symbolic link. If all was copied, it removes each
-// source file that still has the copied contents, and each directory that is then empty. The volumes must differ.
-func Move(ctx context.Context, source *vfs.Volume, sourcePath string, destination *vfs.Volume, destinationPath string, options Options) error {
-	if err := source.Inodes().CheckWritable(ctx); err != nil {
-		return err
-	}
-	c := newVolumeCopier(source, destination, Options{
-		Recursive: true, IsNameAppended: true, KeepOwners: true, KeepExtendedAttributes: true, Progress: options.Progress, Warn: options.Warn,
-	})
-	c.isMove = true
-	if err := c.run(ctx, sourcePath, destinationPath); err != nil {
-		return errors.Join(err, fmt.Errorf("nothing was removed from %s", sourcePath))
-	}
-	return c.removeSources(ctx)
-}
-
 func newVolumeCopier(source, destination *vfs.Volume, options Options) *copier {
 	c := newUploader(destination, options)
 	c.source, c.getInodeKey, c.getMode = source, getVolumeInodeKey, fs.FileInfo.Mode
@@ -46,22 +28,6 @@ func newVolumeCopier(source, destination *vfs.Volume, options Options) *copier {
 
 func (c *copier) isBetweenVolumes() bool {
 	return c.source != fileSystem(localFileSystem{}) && c.destination != fileSystem(localFileSystem{})
-}
-
-// recordCopy takes the result of the copy of a file or link.
-func (c *copier) recordCopy(entry item, err error) {
-	if c.isMove && err == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.copiedEntries = append(c.copiedEntries, item{source: entry.source, info: entry.info, depth: entry.depth})
-	}
-}
-
-func (c *copier) removeSources(ctx context.Context) error {
-	err := c.visitDeepestFirst(ctx, slices.Concat(c.copiedEntries, c.directories), func(ctx context.Context, entry item) error {
-		return removeIfUnchanged(ctx, c.source, entry.source, entry.info)
-	})
-	return errors.Join(c.failures.getError(), err)
 }
 
 // boundedBuffer fails with io.ErrShortWrite beyond maxBufferedFileSize.
