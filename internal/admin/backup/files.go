@@ -81,7 +81,7 @@ func (b *exporter) copyFiles(ctx context.Context) error {
 		result := make(recordQueue, 1)
 		startProducer(tasks, result, func() error {
 			if window := record.GetWindow(); window != nil {
-				if err := FetchWindow(ctx, b.client, b.volume, window); err != nil {
+				if err := FetchWindow(ctx, b.client, b.volume, window, false); err != nil {
 					return fmt.Errorf("copy file %x: %w", window.File, err)
 				}
 			}

@@ -59,9 +59,9 @@ func splitIntoWindows(extents []*wire.Extent) (windows [][]*wire.Extent) {
 	return windows
 }
 
-// FetchWindow sets the sealed blocks of window.
-func FetchWindow(ctx context.Context, c *client.Client, volume uint64, window *wire.BackupWindow) error {
-	request, blockCount := &wire.GetRequest{}, 0
+// FetchWindow sets the sealed blocks of window. isMirror is that of wire.GetRequest.
+func FetchWindow(ctx context.Context, c *client.Client, volume uint64, window *wire.BackupWindow, isMirror bool) error {
+	request, blockCount := &wire.GetRequest{IsMirror: isMirror}, 0
 	for _, extent := range window.Extents {
 		request.Ranges = append(request.Ranges, NewFragmentRange(volume, window.File, extent))
 		blockCount += int(extent.BlockCount)

@@ -40,7 +40,7 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 		if err := f.limits.bandwidth.WaitN(ctx, blockCount*format.SealedBlockSize); err != nil {
 			return err
 		}
-		if err = backup.FetchWindow(ctx, f.source, f.target.Volume, window); isLost(err) {
+		if err = f.fetchWindow(ctx, window); isLost(err) {
 			lost, err = f.fetchReadableBlocks(ctx, window)
 		}
 		if err != nil {
@@ -82,7 +82,7 @@ func (f *fileCopy) fetchReadableBlocks(ctx context.Context, window *wire.BackupW
 		for offset := range uint64(extent.BlockCount) {
 			block := extent.FirstBlock + offset
 			single := &wire.BackupWindow{File: window.File, Extents: appendBlocks(nil, extent, block, 1)}
-			switch err := backup.FetchWindow(ctx, f.source, f.target.Volume, single); {
+			switch err := f.fetchWindow(ctx, single); {
 			case err == nil:
 				window.Extents, window.SealedBlocks = appendBlocks(window.Extents, extent, block, 1), append(window.SealedBlocks, single.SealedBlocks...)
 			case isLost(err):
@@ -125,7 +125,7 @@ func (f *fileCopy) settleExtents(ctx context.Context, extents []*wire.Extent) (r
 		err = session.RunWithConcurrency(ctx, probeConcurrency, absent, func(ctx context.Context, extent *wire.Extent) error {
 			for _, block := range slices.Compact([]uint64{extent.FirstBlock, extent.FirstBlock + uint64(extent.BlockCount) - 1}) {
 				blocks := backup.NewFragmentRange(f.target.Volume, f.file[:], &wire.Extent{FirstBlock: block, BlockCount: 1, WriteId: extent.WriteId})
-				if err := f.standby.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}}); err == nil {
+				if err := f.standby.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}, IsMirror: acceptsMirrorGets(f.standby.Client)}); err == nil {
 					return errStored
 				} else if !errors.Is(err, errcode.DataMissing) {
 					return err
@@ -162,4 +162,13 @@ func (f *fileCopy) resolveExtents(ctx context.Context, extents []*wire.Extent) (
 		}
 	}
 	return referenced, unreferenced, nil
+}
+
+// acceptsMirrorGets reports whether every storage server of a cluster is known to support wire.GetRequest.IsMirror.
+func acceptsMirrorGets(c *session.Client) bool {
+	return c.Meta().GetCachedCluster().GetPlacement().GetFeatureLevel() >= format.FeatureLevel4
+}
+
+func (f *fileCopy) fetchWindow(ctx context.Context, window *wire.BackupWindow) error {
+	return backup.FetchWindow(ctx, f.source, f.target.Volume, window, acceptsMirrorGets(f.source.Client))
 }

@@ -21,6 +21,8 @@ const (
 	fetchPredicted
 	// fetchUrgent precedes the client's other transfers, because other clients wait for the file's lease.
 	fetchUrgent
+	// fetchPrefetch reads blocks that no program has asked for.
+	fetchPrefetch
 )
 
 // fetchBlocks decrypts each block of the ascending extents into getDestination(index). It sends one
@@ -61,6 +63,7 @@ func (f *file) fetchPieces(ctx context.Context, pieces []extent, mode fetchMode,
 		return started.finish(ctx, verify)
 	}
 	client, request := f.Volume.Client, f.newGet(pieces)
+	request.IsPrefetch = mode == fetchPrefetch
 	get := (*replica.Client).GetBorrowed
 	if mode == fetchPredicted {
 		get = (*replica.Client).GetPredicted

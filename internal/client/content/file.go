@@ -50,6 +50,8 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
+	// isReadReported is set once the file audit has, or is about to get, a request of a read that is no prefetch.
+	isReadReported atomic.Bool
 	// lookupTime is when a reply other than that to a commit last had the state, in Unix nanoseconds.
 	lookupTime atomic.Int64
 	backoff    predictionBackoff
@@ -142,6 +144,9 @@ func (f *file) lookUpWithMode(ctx context.Context, request *wire.LookupRequest, 
 	reply, err := session.CallWithBlocks(ctx, f.Volume.Client, transfer, f.Shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err
+	}
+	if !request.IsPrefetch && !f.isReadReported.Load() {
+		f.isReadReported.Store(true)
 	}
 	current, err := f.openMap(ctx, reply)
 	if err == nil && request.Pin == nil && request.Snapshot == 0 && !request.AllowIncomplete {

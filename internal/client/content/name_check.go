@@ -36,12 +36,18 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 	if actual == nil || t.expectedFreezes == nil {
 		return nil
 	}
-	id, err := t.checks.resolveName(ctx)
-	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errcode.NotDirectory), errors.Is(err, errcode.FileDeleted), err == nil && id != t.file.ID:
-		return ErrNameChanged
-	case err == nil:
+	err := t.confirmName(ctx)
+	if err == nil {
 		t.expectedFreezes, t.isCombiningDisabled = actual, true // The leader checks only a count of 0 for a combiner.
+	}
+	return err
+}
+
+// confirmName fails with ErrNameChanged unless the path leads to the file.
+func (t *transaction) confirmName(ctx context.Context) error {
+	id, err := t.checks.resolveName(ctx)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.NotDirectory) || errors.Is(err, errcode.FileDeleted) || err == nil && id != t.file.ID {
+		return ErrNameChanged
 	}
 	return err
 }

@@ -61,6 +61,7 @@ func (f *file) read(ctx context.Context, buffer []byte, offset int64, pin *wire.
 	if pin == nil {
 		f.waitForEdgeLease(ctx, first)
 		if leased := f.findLeasedMap(first, last); leased != nil {
+			f.reportCachedRead()
 			plan := planRead(leased, first, last, buffer, offset)
 			return plan.getResult(leased.state, f.readBlocks(ctx, plan, nil))
 		}

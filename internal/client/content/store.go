@@ -73,6 +73,8 @@ type storeState struct {
 	volume *session.Volume
 	leases *readlease.Cache
 	files  *fileCache[format.FileID, file]
+	// hasPrefetched is set by the first Prefetch.
+	hasPrefetched atomic.Bool
 }
 
 // NewStore returns the Store of volume, which must belong to the client of engine.

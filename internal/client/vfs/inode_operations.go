@@ -46,6 +46,7 @@ type contentOperations interface {
 	StatContent(ctx context.Context, id format.FileID) (content.Info, error)
 	ReadAt(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, error)
 	ReadWithInfo(ctx context.Context, id format.FileID, buffer []byte, offset int64) (int, content.Info, error)
+	Prefetch(ctx context.Context, id format.FileID, blockCount uint64) error
 	PadEndReads(reads *content.EndReads, read func(ctx context.Context, buffer []byte, offset int64)) (isStarted bool)
 	Seek(ctx context.Context, id format.FileID, offset int64, target content.SeekTarget) (int64, error)
 	PinLease(ctx context.Context, id format.FileID) (*readlease.Pin, error)

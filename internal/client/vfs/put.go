@@ -163,25 +163,47 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	}
 
 	options := request.PutOptions
-	source := sparse.NewReader(reader, content.ChunkSize)
-	first, err := source.ReadChunk(nil)
+	source, err := startUpload(reader, &inode, options)
 	if err != nil {
 		return 0, err
 	}
-	size, isInline := int64(len(first.Data)), first.IsLast && first.Offset == 0
-	if isInline {
-		inode.Data, inode.Upload, inode.ModifyTime = first.Data, request.upload, options.ModTime
+	if source.isInline() {
+		inode.Upload = request.upload
 	}
-	if isInline && !target.exists && request.replacement == nil && len(options.ExtendedAttributes) == 0 {
+	if source.isInline() && !target.exists && request.replacement == nil && len(options.ExtendedAttributes) == 0 {
 		err := v.tree.ChangeWithin(ctx, target.listAncestors(), func(conditional *client.Volume) error {
 			_, err := conditional.Create(ctx, target.parent, target.name, inode)
 			return err
 		})
 		if !errors.Is(err, errcode.Conflict) && (options.NoReplace || !errors.Is(err, errcode.Exists)) {
-			return size, err
+			return int64(len(inode.Data)), err
 		}
 	}
+	return v.putUnlinked(ctx, inode, source, func(v *Volume, id format.FileID) error { return v.linkUpload(ctx, request, target, id, inode) })
+}
 
+// uploadSource is the contents and options of a new file.
+type uploadSource struct {
+	reader  *sparse.Reader
+	first   sparse.Chunk
+	options PutOptions
+}
+
+// isInline reports whether the creation of the inode stores all contents.
+func (s uploadSource) isInline() bool { return s.first.IsLast && s.first.Offset == 0 }
+
+// startUpload reads the first chunk, and adds inline contents to inode.
+func startUpload(reader io.Reader, inode *namespace.NewInode, options PutOptions) (source uploadSource, err error) {
+	source = uploadSource{reader: sparse.NewReader(reader, content.ChunkSize), options: options}
+	if source.first, err = source.reader.ReadChunk(nil); source.isInline() {
+		inode.Data, inode.ModifyTime = source.first.Data, options.ModTime
+	}
+	return source, err
+}
+
+// putUnlinked creates a file without a name, writes it, calls link, and returns its size.
+func (v *Volume) putUnlinked(ctx context.Context, inode namespace.NewInode, source uploadSource, link func(*Volume, format.FileID) error) (int64, error) {
+	size, isInline, options := int64(len(inode.Data)), source.isInline(), source.options
 	info, handle, err := v.tree.CreateUnlinked(ctx, inode)
 	if err != nil {
 		return 0, downgradeUnknownOutcome(err)
@@ -193,7 +215,7 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	}
 	v = v.replaceTree(tree)
 	if !isInline {
-		size, err = v.upload(ctx, info.ID, source, first)
+		size, err = v.upload(ctx, info.ID, source.reader, source.first)
 	}
 	if err == nil && !isInline && !options.ModTime.IsZero() {
 		_, err = v.tree.SetAttributes(ctx, info.ID, namespace.AttributeChange{ModifyTime: &options.ModTime})
@@ -206,7 +228,7 @@ func (v *Volume) put(ctx context.Context, request putRequest, target location, r
 	if err != nil {
 		return 0, explainLostUpload(downgradeUnknownOutcome(err))
 	}
-	return size, explainLostUpload(v.linkUpload(ctx, request, target, info.ID, inode))
+	return size, explainLostUpload(link(v, info.ID))
 }
 
 // explainLostUpload names the cause for which a file without a name is deleted.

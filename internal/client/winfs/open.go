@@ -236,12 +236,14 @@ func (o *opening) openContents(ctx context.Context, n *node) error {
 	return err
 }
 
-// overwriteFile empties the file, and replaces its attributes and streams.
+// overwriteFile copies the file to the trash, empties it, and replaces its attributes and streams.
 func (o *opening) overwriteFile(ctx context.Context, n *node) (err error) {
 	if o.Action = Overwritten; o.Disposition == Supersede {
 		o.Action = Superseded
 	}
-	err = o.Handle.contents.(fileContents).file.WithContext(ctx).Require(vfs.Checks{ResolveName: o.resolveID}).Truncate(0)
+	if err = o.volume.inodes.CopyToTrash(ctx, o.target.getParent(), o.target.getName(), o.target.info); err == nil {
+		err = o.Handle.contents.(fileContents).file.WithContext(ctx).Require(vfs.Checks{ResolveName: o.resolveID}).Truncate(0)
+	}
 	if errors.Is(err, content.ErrNameChanged) {
 		return errNameChanged
 	} else if err != nil {

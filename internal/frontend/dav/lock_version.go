@@ -5,6 +5,7 @@ package dav
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -35,6 +36,9 @@ func (e *exchange) checkLockedVersions() error {
 		}
 		if l.tag == "" || !slices.Contains(e.listTokens(), l.token) || !slices.ContainsFunc(e.replaced, func(s scope) bool { return s.containsSpelling(l.folding, name) }) {
 			continue
+		}
+		if index := slices.IndexFunc(e.replaced, func(s scope) bool { return l.folding.AreEqual(s.root, name) }); index >= 0 {
+			name = e.replaced[index].root // e.observed is indexed by the spelling of the request.
 		}
 		info, err := e.observeFile(name)
 		if err != nil && !isMissing(err) {
@@ -81,6 +85,16 @@ func (e *exchange) listFileTokens(name string) (tokens []string) {
 		}
 	}
 	return tokens
+}
+
+// ignoreCancellationIfLocked lets a change of name outlast its connection, until restore is called. Without the record that follows
+// its commit, the holder's next save would fail.
+func (e *exchange) ignoreCancellationIfLocked(name string) (restore func()) {
+	previous := e.ctx
+	if len(e.listFileTokens(name)) > 0 {
+		e.ctx = context.WithoutCancel(previous)
+	}
+	return func() { e.ctx = previous }
 }
 
 // recordLockedVersions sets the ETags in the locks on name. written has, by path, what the request has put there and
@@ -147,6 +161,7 @@ func (e *exchange) putFile(name string, reader io.Reader, options vfs.PutOptions
 	if len(e.listFileTokens(name)) == 0 {
 		return e.volume.PutInheritingAttributes(e.ctx, name, reader, options, inheritedPrefix)
 	}
+	defer e.ignoreCancellationIfLocked(name)()
 	expected, isObserved := e.observed[name]
 	if !isObserved {
 		if expected, err = e.volume.Stat(e.ctx, name); err != nil && !isMissing(err) {

@@ -145,6 +145,7 @@ func (e *exchange) serveCopyOrMove() error {
 		if err := e.checkRcloneMoveSource(source); err != nil {
 			return err
 		}
+		defer e.ignoreCancellationIfLocked(e.destination)()
 		err = e.changeIfUnchanged(func() error { return e.moveResource(mayOverwrite) })
 	} else {
 		if err := e.transfers.Acquire(e.ctx, 1); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"net/http"
 
@@ -43,10 +44,15 @@ func (e *exchange) servePut() error {
 	if err != nil {
 		return err
 	}
-	isSmall := e.request.ContentLength >= 0 && e.request.ContentLength <= maxLockedBodyBytes
+	defer e.ignoreCancellationIfLocked(e.path)()
 	holdsLock := e.observed[e.path] != nil // Without a condition, only the token of a lock makes the request observe its file.
-	if isConditional := e.hasVersionCondition(); !isCreated && (isConditional || holdsLock && (isSmall || e.hasHardLinks)) {
-		if isCreated, err = e.overwriteIfUnchanged(); err == nil {
+	isConditional, mayBeSmall := e.hasVersionCondition(), e.request.ContentLength <= maxLockedBodyBytes
+	if !isCreated && (isConditional || holdsLock && (mayBeSmall || e.hasHardLinks)) {
+		var putLargeBody func(io.Reader) error
+		if !isConditional && !e.hasHardLinks {
+			putLargeBody = func(body io.Reader) error { return translateCreationError(e.putFile(e.path, body, vfs.PutOptions{})) }
+		}
+		if isCreated, err = e.overwriteIfUnchanged(putLargeBody); err == nil {
 			err = e.applyModifyTime(e.path)
 		}
 	} else {
@@ -68,9 +74,9 @@ func (e *exchange) putNewFile(options vfs.PutOptions) error {
 }
 
 // overwriteIfUnchanged writes the body in place, in one commit that follows the generation for which the
-// preconditions held. So the file keeps its other hard links.
-func (e *exchange) overwriteIfUnchanged() (isCreated bool, err error) {
-	err = e.useBufferedBody(func(body []byte) error {
+// preconditions held. So the file keeps its other hard links. putLargeBody is as in useBufferedBody.
+func (e *exchange) overwriteIfUnchanged(putLargeBody func(io.Reader) error) (isCreated bool, err error) {
+	err = e.useBufferedBody(putLargeBody, func(body []byte) error {
 		for attemptCount := 1; ; attemptCount++ {
 			// Stat comes first, so a change during the check fails the write.
 			info, err := e.volume.Stat(e.ctx, e.path)
@@ -95,6 +101,9 @@ func (e *exchange) overwriteIfUnchanged() (isCreated bool, err error) {
 
 func (e *exchange) overwriteFile(body []byte, expected fs.FileInfo) error {
 	if err := e.checkPreconditions(); err != nil {
+		return err
+	}
+	if err := e.volume.CopyToTrash(e.ctx, e.path, expected); err != nil {
 		return err
 	}
 	if len(e.observed) == 0 {

@@ -17,7 +17,8 @@ const lockCheckInterval = time.Second
 
 // useBufferedBody reads the whole body and calls use. Up to maxLockedBodyBytes count as a transfer, so only larger
 // bodies wait for e.bodyBudget. One of unknown length reserves as it grows, so that it holds little while it is stalled.
-func (e *exchange) useBufferedBody(use func(body []byte) error) error {
+// If that exceeds maxLockedBodyBytes and streamLargeBody is not nil, the latter gets it instead.
+func (e *exchange) useBufferedBody(streamLargeBody func(io.Reader) error, use func(body []byte) error) error {
 	length := e.request.ContentLength
 	if err := checkConditionalSize(length); err != nil {
 		return err
@@ -49,6 +50,9 @@ func (e *exchange) useBufferedBody(use func(body []byte) error) error {
 		}
 		if body.Len() <= limit {
 			return use(body.Bytes())
+		}
+		if streamLargeBody != nil {
+			return streamLargeBody(io.MultiReader(body, reader))
 		}
 		limit = min(limit+maxLockedBodyBytes, maxConditionalBodyBytes)
 		if err := reservation.growTo(e.ctx, int64(limit)); err != nil {

@@ -1,7 +1,7 @@
 // Package prefetch detects that a program walks a tree, and fetches the listings and small files that it will probably
 // ask for next. The program then waits for about one round trip per directory, instead of one per file.
 //
-// A prefetch is an ordinary read whose result is discarded. It only fills the caches that read leases validate, so it
+// A prefetch is a read without a result, which the file audit tells from a program's. It only fills the caches that read leases validate, so it
 // cannot make an answer stale. Its decisions depend on block counts and never on lengths, since servers can observe them.
 package prefetch
 
@@ -167,9 +167,7 @@ func (p *Prefetcher) prefetchFiles(lifetime context.Context, parent *directory) 
 		return
 	}
 	for _, file := range takeStep(&parent.files) {
-		p.startTask(lifetime, file.id, func(ctx context.Context) {
-			_, _ = p.volume.ReadAt(ctx, file.id, make([]byte, file.blockCount*format.BlockSize), 0)
-		})
+		p.startTask(lifetime, file.id, func(ctx context.Context) { _ = p.volume.Prefetch(ctx, file.id, file.blockCount) })
 	}
 }
 

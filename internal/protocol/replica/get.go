@@ -182,7 +182,7 @@ func (r *reader) read(ctx context.Context, request *wire.GetRequest, verify func
 	for range r.location.current {
 		r.rotation++
 		var sealedBlocks []byte
-		if sealedBlocks, err = r.readHalves(ctx, request.Ranges, nil); err != nil {
+		if sealedBlocks, err = r.readHalves(ctx, request, nil); err != nil {
 			return err
 		}
 		if err = verify(sealedBlocks); err == nil {
@@ -203,14 +203,15 @@ func bisectRanges(ranges []*wire.FragmentRange) [2][]*wire.FragmentRange {
 	return [2][]*wire.FragmentRange{{head}, {tail}}
 }
 
-// readHalves appends the two or more unverified blocks of ranges to sealedBlocks, by bisection.
-func (r *reader) readHalves(ctx context.Context, ranges []*wire.FragmentRange, sealedBlocks []byte) ([]byte, error) {
-	for _, half := range bisectRanges(ranges) {
-		isIncomplete, err := r.readHedged(ctx, &wire.GetRequest{Ranges: half}, func(part []byte) error {
+// readHalves appends the two or more unverified blocks of request to sealedBlocks, by bisection.
+func (r *reader) readHalves(ctx context.Context, request *wire.GetRequest, sealedBlocks []byte) ([]byte, error) {
+	for _, ranges := range bisectRanges(request.Ranges) {
+		half := &wire.GetRequest{Ranges: ranges, IsPrefetch: request.IsPrefetch, IsMirror: request.IsMirror}
+		isIncomplete, err := r.readHedged(ctx, half, func(part []byte) error {
 			sealedBlocks = append(sealedBlocks, part...)
 			return nil
 		})
-		if isIncomplete && countBlocks(half) > 1 {
+		if isIncomplete && countBlocks(ranges) > 1 {
 			sealedBlocks, err = r.readHalves(ctx, half, sealedBlocks)
 		}
 		if err != nil {

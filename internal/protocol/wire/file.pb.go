@@ -462,7 +462,9 @@ type LookupRequest struct {
 	// From feature level 2 on: also reads contents that lack Inode.min_contents.
 	AllowIncomplete bool `protobuf:"varint,70,opt,name=allow_incomplete,json=allowIncomplete,proto3" json:"allow_incomplete,omitempty"`
 	// From feature level 3 on, for administrators of the cluster: also reads a standby or a deleted volume.
-	IsMirror      bool `protobuf:"varint,100,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
+	IsMirror bool `protobuf:"varint,100,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
+	// From feature level 4 on: no program has asked for the file yet. Only the file audit uses it.
+	IsPrefetch    bool `protobuf:"varint,140,opt,name=is_prefetch,json=isPrefetch,proto3" json:"is_prefetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,13 @@ func (x *LookupRequest) GetAllowIncomplete() bool {
 func (x *LookupRequest) GetIsMirror() bool {
 	if x != nil {
 		return x.IsMirror
+	}
+	return false
+}
+
+func (x *LookupRequest) GetIsPrefetch() bool {
+	if x != nil {
+		return x.IsPrefetch
 	}
 	return false
 }
@@ -2253,7 +2262,7 @@ const file_file_proto_rawDesc = "" +
 	"\fBlockVersion\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x19\n" +
-	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\xe8\x02\n" +
+	"\bwrite_id\x18\x02 \x01(\fR\awriteId\"\x8a\x03\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
@@ -2265,7 +2274,9 @@ const file_file_proto_rawDesc = "" +
 	"\x06cached\x18\a \x03(\v2\x15.blindfs.BlockVersionR\x06cached\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12)\n" +
 	"\x10allow_incomplete\x18F \x01(\bR\x0fallowIncomplete\x12\x1b\n" +
-	"\tis_mirror\x18d \x01(\bR\bisMirror\"B\n" +
+	"\tis_mirror\x18d \x01(\bR\bisMirror\x12 \n" +
+	"\vis_prefetch\x18\x8c\x01 \x01(\bR\n" +
+	"isPrefetch\"B\n" +
 	"\vSealedBlock\x12\x1f\n" +
 	"\vblock_index\x18\x01 \x01(\x04R\n" +
 	"blockIndex\x12\x12\n" +

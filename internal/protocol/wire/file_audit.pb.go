@@ -32,26 +32,31 @@ const (
 	// A commit of the operations of other clients.
 	FileAuditRecord_COMBINE FileAuditRecord_Action = 4
 	FileAuditRecord_RESEAL  FileAuditRecord_Action = 5
-	// The remaining ones are stored atomically with their change.
+	// The next four are stored atomically with their change.
 	FileAuditRecord_CREATE         FileAuditRecord_Action = 6
 	FileAuditRecord_RENAME         FileAuditRecord_Action = 7
 	FileAuditRecord_REMOVE         FileAuditRecord_Action = 8
 	FileAuditRecord_SET_ATTRIBUTES FileAuditRecord_Action = 9
+	// From feature level 4 on, in place of READ: a request with is_prefetch, and one with is_mirror.
+	FileAuditRecord_PREFETCH FileAuditRecord_Action = 10
+	FileAuditRecord_MIRROR   FileAuditRecord_Action = 11
 )
 
 // Enum value maps for FileAuditRecord_Action.
 var (
 	FileAuditRecord_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "READ",
-		2: "LEASE",
-		3: "CHANGE",
-		4: "COMBINE",
-		5: "RESEAL",
-		6: "CREATE",
-		7: "RENAME",
-		8: "REMOVE",
-		9: "SET_ATTRIBUTES",
+		0:  "ACTION_UNSPECIFIED",
+		1:  "READ",
+		2:  "LEASE",
+		3:  "CHANGE",
+		4:  "COMBINE",
+		5:  "RESEAL",
+		6:  "CREATE",
+		7:  "RENAME",
+		8:  "REMOVE",
+		9:  "SET_ATTRIBUTES",
+		10: "PREFETCH",
+		11: "MIRROR",
 	}
 	FileAuditRecord_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -64,6 +69,8 @@ var (
 		"RENAME":             7,
 		"REMOVE":             8,
 		"SET_ATTRIBUTES":     9,
+		"PREFETCH":           10,
+		"MIRROR":             11,
 	}
 )
 
@@ -454,8 +461,11 @@ type FileAuditName struct {
 	Parent         []byte `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	SealedName     []byte `protobuf:"bytes,3,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
 	ReferenceCount uint64 `protobuf:"varint,4,opt,name=reference_count,json=referenceCount,proto3" json:"reference_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 4 on: the source of the last rename, if any.
+	RenamedParent     []byte `protobuf:"bytes,140,opt,name=renamed_parent,json=renamedParent,proto3" json:"renamed_parent,omitempty"`
+	RenamedSealedName []byte `protobuf:"bytes,141,opt,name=renamed_sealed_name,json=renamedSealedName,proto3" json:"renamed_sealed_name,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FileAuditName) Reset() {
@@ -514,6 +524,20 @@ func (x *FileAuditName) GetReferenceCount() uint64 {
 		return x.ReferenceCount
 	}
 	return 0
+}
+
+func (x *FileAuditName) GetRenamedParent() []byte {
+	if x != nil {
+		return x.RenamedParent
+	}
+	return nil
+}
+
+func (x *FileAuditName) GetRenamedSealedName() []byte {
+	if x != nil {
+		return x.RenamedSealedName
+	}
+	return nil
 }
 
 // ReadFileAuditRequest reads a page of records, in no useful order, or else the names of files.
@@ -670,7 +694,7 @@ var File_file_audit_proto protoreflect.FileDescriptor
 
 const file_file_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x10file_audit.proto\x12\ablindfs\"\xe1\x02\n" +
+	"\x10file_audit.proto\x12\ablindfs\"\xfb\x02\n" +
 	"\x0fFileAuditRecord\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x127\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1f.blindfs.FileAuditRecord.ActionR\x06action\x12\x17\n" +
@@ -678,7 +702,7 @@ const file_file_audit_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x16\n" +
 	"\x06parent\x18\x05 \x01(\fR\x06parent\x12\x1f\n" +
 	"\vsealed_name\x18\x06 \x01(\fR\n" +
-	"sealedName\"\x92\x01\n" +
+	"sealedName\"\xac\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
@@ -694,7 +718,11 @@ const file_file_audit_proto_rawDesc = "" +
 	"\x06RENAME\x10\a\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\b\x12\x12\n" +
-	"\x0eSET_ATTRIBUTES\x10\t\"\xfe\x01\n" +
+	"\x0eSET_ATTRIBUTES\x10\t\x12\f\n" +
+	"\bPREFETCH\x10\n" +
+	"\x12\n" +
+	"\n" +
+	"\x06MIRROR\x10\v\"\xfe\x01\n" +
 	"\x0fFileAuditDevice\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -715,13 +743,15 @@ const file_file_audit_proto_rawDesc = "" +
 	"\x16ExpireFileAuditCommand\x12\x1f\n" +
 	"\vdevice_keys\x18\x01 \x03(\fR\n" +
 	"deviceKeys\x12!\n" +
-	"\fservice_hour\x18\x02 \x01(\rR\vserviceHour\"\x85\x01\n" +
+	"\fservice_hour\x18\x02 \x01(\rR\vserviceHour\"\xde\x01\n" +
 	"\rFileAuditName\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x1f\n" +
 	"\vsealed_name\x18\x03 \x01(\fR\n" +
 	"sealedName\x12'\n" +
-	"\x0freference_count\x18\x04 \x01(\x04R\x0ereferenceCount\"\xc7\x01\n" +
+	"\x0freference_count\x18\x04 \x01(\x04R\x0ereferenceCount\x12&\n" +
+	"\x0erenamed_parent\x18\x8c\x01 \x01(\fR\rrenamedParent\x12/\n" +
+	"\x13renamed_sealed_name\x18\x8d\x01 \x01(\fR\x11renamedSealedName\"\xc7\x01\n" +
 	"\x14ReadFileAuditRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
 	"\fdevice_proof\x18\x02 \x01(\fR\vdeviceProof\x12\x1d\n" +

@@ -1846,6 +1846,8 @@ type NamespaceCommand struct {
 	NamedContents []*NamedContents `protobuf:"bytes,71,rep,name=named_contents,json=namedContents,proto3" json:"named_contents,omitempty"`
 	// Set with each change from feature level 3 on, together with service_time_ns and author.
 	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
+	// Set with each change from feature level 4 on: the file audit keeps every entry that a rename or removal takes from a file.
+	AuditsEveryEntry bool `protobuf:"varint,141,opt,name=audits_every_entry,json=auditsEveryEntry,proto3" json:"audits_every_entry,omitempty"`
 	// The device to which the file audit attributes the change.
 	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
@@ -1982,6 +1984,13 @@ func (x *NamespaceCommand) GetNamedContents() []*NamedContents {
 func (x *NamespaceCommand) GetHasTrash() bool {
 	if x != nil {
 		return x.HasTrash
+	}
+	return false
+}
+
+func (x *NamespaceCommand) GetAuditsEveryEntry() bool {
+	if x != nil {
+		return x.AuditsEveryEntry
 	}
 	return false
 }
@@ -2137,8 +2146,11 @@ type TrashRecord struct {
 	TimeNs        int64  `protobuf:"varint,6,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	ServiceTimeNs int64  `protobuf:"varint,7,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	ChangeIndex   uint64 `protobuf:"varint,8,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in a listing: FileAuditName.renamed_parent and renamed_sealed_name of a FILE.
+	RenamedParent     []byte `protobuf:"bytes,140,opt,name=renamed_parent,json=renamedParent,proto3" json:"renamed_parent,omitempty"`
+	RenamedSealedName []byte `protobuf:"bytes,141,opt,name=renamed_sealed_name,json=renamedSealedName,proto3" json:"renamed_sealed_name,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TrashRecord) Reset() {
@@ -2225,6 +2237,20 @@ func (x *TrashRecord) GetChangeIndex() uint64 {
 		return x.ChangeIndex
 	}
 	return 0
+}
+
+func (x *TrashRecord) GetRenamedParent() []byte {
+	if x != nil {
+		return x.RenamedParent
+	}
+	return nil
+}
+
+func (x *TrashRecord) GetRenamedSealedName() []byte {
+	if x != nil {
+		return x.RenamedSealedName
+	}
+	return nil
 }
 
 // TrashPolicy bounds a volume's trash. The oldest records are erased first.
@@ -2568,7 +2594,10 @@ type ChangeNamespaceRequest_Link struct {
 	Value   *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Replace bool                   `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
 	// If not 0, the link restores this trash record, whose child may be a directory. It needs feature level 3.
-	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
+	TrashId uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
+	// The entry must exist, and stays. The child, a FILE that has never had a name, gets a trash record as if the entry's
+	// child had replaced it. It needs feature level 4.
+	IsTrashCopy   bool `protobuf:"varint,140,opt,name=is_trash_copy,json=isTrashCopy,proto3" json:"is_trash_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2629,6 +2658,13 @@ func (x *ChangeNamespaceRequest_Link) GetTrashId() uint64 {
 		return x.TrashId
 	}
 	return 0
+}
+
+func (x *ChangeNamespaceRequest_Link) GetIsTrashCopy() bool {
+	if x != nil {
+		return x.IsTrashCopy
+	}
+	return false
 }
 
 type ChangeNamespaceRequest_Remove struct {
@@ -3279,7 +3315,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xf6\x0e\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x9b\x0f\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -3308,12 +3344,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"hold_token\x18\x06 \x01(\x06R\tholdToken\x12\"\n" +
 	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x12\x17\n" +
-	"\ais_held\x18\a \x01(\bR\x06isHeld\x1a\x8b\x01\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\x1a\xb0\x01\n" +
 	"\x04Link\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x18\n" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x19\n" +
-	"\btrash_id\x18P \x01(\x04R\atrashId\x1aK\n" +
+	"\btrash_id\x18P \x01(\x04R\atrashId\x12#\n" +
+	"\ris_trash_copy\x18\x8c\x01 \x01(\bR\visTrashCopy\x1aK\n" +
 	"\x06Remove\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x1a\xac\x02\n" +
@@ -3369,7 +3406,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xa0\t\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xcf\t\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
@@ -3382,7 +3419,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x10set_trash_policy\x18R \x01(\v2\x1e.blindfs.SetTrashPolicyRequestH\x00R\x0esetTrashPolicy\x12&\n" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
 	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
-	"\thas_trash\x18S \x01(\bR\bhasTrash\x120\n" +
+	"\thas_trash\x18S \x01(\bR\bhasTrash\x12-\n" +
+	"\x12audits_every_entry\x18\x8d\x01 \x01(\bR\x10auditsEveryEntry\x120\n" +
 	"\x06author\x18Z \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12+\n" +
 	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
 	"\vshard_count\x18U \x01(\rR\n" +
@@ -3404,7 +3442,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x122\n" +
 	"\ahistory\x18\x02 \x01(\v2\x18.blindfs.ContentsHistoryR\ahistory\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x03 \x01(\bR\tisDamaged\"\xf3\x01\n" +
+	"is_damaged\x18\x03 \x01(\bR\tisDamaged\"\xcc\x02\n" +
 	"\vTrashRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x14\n" +
@@ -3414,7 +3452,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\fwas_replaced\x18\x05 \x01(\bR\vwasReplaced\x12\x17\n" +
 	"\atime_ns\x18\x06 \x01(\x03R\x06timeNs\x12&\n" +
 	"\x0fservice_time_ns\x18\a \x01(\x03R\rserviceTimeNs\x12!\n" +
-	"\fchange_index\x18\b \x01(\x04R\vchangeIndex\"\xa6\x01\n" +
+	"\fchange_index\x18\b \x01(\x04R\vchangeIndex\x12&\n" +
+	"\x0erenamed_parent\x18\x8c\x01 \x01(\fR\rrenamedParent\x12/\n" +
+	"\x13renamed_sealed_name\x18\x8d\x01 \x01(\fR\x11renamedSealedName\"\xa6\x01\n" +
 	"\vTrashPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11retention_seconds\x18\x02 \x01(\rR\x10retentionSeconds\x12(\n" +

@@ -1177,6 +1177,18 @@ func (m *ChangeNamespaceRequest_Link) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTrashCopy {
+		i--
+		if m.IsTrashCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TrashId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashId))
 		i--
@@ -2327,6 +2339,18 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AuditsEveryEntry {
+		i--
+		if m.AuditsEveryEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Author != nil {
 		size, err := m.Author.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2663,6 +2687,24 @@ func (m *TrashRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RenamedSealedName) > 0 {
+		i -= len(m.RenamedSealedName)
+		copy(dAtA[i:], m.RenamedSealedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenamedSealedName)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.RenamedParent) > 0 {
+		i -= len(m.RenamedParent)
+		copy(dAtA[i:], m.RenamedParent)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenamedParent)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ChangeIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
@@ -3361,6 +3403,9 @@ func (m *ChangeNamespaceRequest_Link) SizeVT() (n int) {
 	if m.TrashId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashId))
 	}
+	if m.IsTrashCopy {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3816,6 +3861,9 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 		l = m.Author.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AuditsEveryEntry {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3980,6 +4028,14 @@ func (m *TrashRecord) SizeVT() (n int) {
 	}
 	if m.ChangeIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
+	}
+	l = len(m.RenamedParent)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RenamedSealedName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7019,6 +7075,26 @@ func (m *ChangeNamespaceRequest_Link) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTrashCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTrashCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9871,6 +9947,26 @@ func (m *NamespaceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditsEveryEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuditsEveryEntry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10249,6 +10345,68 @@ func (m *TrashRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamedParent", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenamedParent = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamedSealedName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenamedSealedName = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

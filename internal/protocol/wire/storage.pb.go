@@ -554,7 +554,10 @@ func (x *ReceiptKey) GetIncarnation() uint64 {
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most FragmentBlocks blocks in total, all in one placement group.
-	Ranges        []*FragmentRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []*FragmentRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// As in LookupRequest. They need feature level 4, and is_mirror an administrator of the cluster.
+	IsPrefetch    bool `protobuf:"varint,140,opt,name=is_prefetch,json=isPrefetch,proto3" json:"is_prefetch,omitempty"`
+	IsMirror      bool `protobuf:"varint,141,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +597,20 @@ func (x *GetRequest) GetRanges() []*FragmentRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *GetRequest) GetIsPrefetch() bool {
+	if x != nil {
+		return x.IsPrefetch
+	}
+	return false
+}
+
+func (x *GetRequest) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -733,10 +750,13 @@ const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"ReceiptKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"<\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"|\n" +
 	"\n" +
 	"GetRequest\x12.\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x16.blindfs.FragmentRangeR\x06ranges\"2\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.blindfs.FragmentRangeR\x06ranges\x12 \n" +
+	"\vis_prefetch\x18\x8c\x01 \x01(\bR\n" +
+	"isPrefetch\x12\x1c\n" +
+	"\tis_mirror\x18\x8d\x01 \x01(\bR\bisMirror\"2\n" +
 	"\vGetResponse\x12#\n" +
 	"\rsealed_blocks\x18\x01 \x01(\fR\fsealedBlocks\"C\n" +
 	"\x13ReportDamageRequest\x12,\n" +

@@ -205,3 +205,40 @@ func TestFileAuditSurvivesCrashes(t *testing.T) {
 		require.Equal(f, []string{"bob read /early", "bob read /late", "bob remove /removed"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read", "remove"))
 	})
 }
+
+func TestFileAuditKeepsEveryNameOfFile(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, alice := f.Context(), f.openPaths(f.alice)
+		require.NoError(f, alice.WriteFile(ctx, "/new.tmp", []byte("text"), 0o644))
+		require.NoError(f, alice.Rename(ctx, "/new.tmp", "/brief"))
+		f.readPath(f.openPaths(f.bob), "/brief")
+		require.NoError(f, alice.Rename(ctx, "/brief", "/old.tmp"))
+		require.NoError(f, alice.Link(ctx, "/old.tmp", "/link"))
+		require.NoError(f, alice.Remove(ctx, "/link"))
+		require.NoError(f, alice.Remove(ctx, "/old.tmp"))
+		require.Equal(f, []string{"alice remove /link", "alice remove /old.tmp", "alice rename /brief /old.tmp", "alice rename /new.tmp /old.tmp", "bob read /old.tmp"},
+			f.readFileAudit(vfs.FileAuditFilter{Path: "/brief"}, "read", "rename", "remove"))
+	})
+}
+
+func TestFileAuditTellsPrefetchesFromReads(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, alice, bob := f.Context(), f.openPaths(f.alice), f.openPaths(f.bob)
+		time.Sleep(10 * time.Second) // The storage servers report their feature level.
+		start := time.Now()
+		bob.Inodes().EnableReadLeases(func() time.Duration { return time.Since(start) })
+		for _, path := range []string{"/opened", "/unopened"} {
+			require.NoError(f, alice.WriteFile(ctx, path, make([]byte, 2*format.BlockSize), 0o644))
+			info, err := bob.Stat(ctx, path)
+			require.NoError(f, err)
+			attributes := info.Sys().(*vfs.Attributes)
+			require.NoError(f, bob.Inodes().Prefetch(ctx, attributes.ID, attributes.BlockCount))
+		}
+		time.Sleep(time.Second)
+		info, err := bob.Stat(ctx, "/opened")
+		require.NoError(f, err)
+		_, err = bob.Inodes().ReadAt(ctx, info.Sys().(*vfs.Attributes).ID, make([]byte, 1), 0)
+		require.NoError(f, err)
+		require.Equal(f, []string{"bob prefetch /opened", "bob prefetch /unopened", "bob read /opened"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read", "prefetch"))
+	})
+}

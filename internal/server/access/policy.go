@@ -343,7 +343,7 @@ func listRules() []rule {
 func getReadRequirement(request *wire.GetRequest) Requirement {
 	requirement := Requirement{Scope: ScopeCluster}
 	for index, blocks := range request.Ranges {
-		if index > 0 && blocks.GetVolume() != requirement.Volume {
+		if request.IsMirror || index > 0 && blocks.GetVolume() != requirement.Volume {
 			return Requirement{Scope: ScopeCluster}
 		}
 		requirement = RequireRole(wire.Role_READER, blocks.GetVolume())

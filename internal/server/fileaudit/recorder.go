@@ -33,7 +33,9 @@ type Config struct {
 	Gate rpc.Authorizer
 	// GetShardCount returns the number of initial shards, or 0 below feature level 3. It must not block.
 	GetShardCount func() uint32
-	Send          func(ctx context.Context, shard uint32, request *wire.RecordFileAuditRequest) error
+	// HasFeatureLevel4 must not block. It is called only for a request with is_prefetch or is_mirror.
+	HasFeatureLevel4 func() bool
+	Send             func(ctx context.Context, shard uint32, request *wire.RecordFileAuditRequest) error
 	// WallClock is time.Now by default.
 	WallClock func() time.Time
 	Logger    *slog.Logger
@@ -127,10 +129,14 @@ func (r *Recorder) recordRequest(principal string, request rpc.Message) (err err
 	switch request := request.(type) {
 	case *wire.GetRequest:
 		for _, blocks := range request.Ranges {
-			record(blocks.GetVolume(), blocks.GetFile(), wire.FileAuditRecord_READ, 0)
+			record(blocks.GetVolume(), blocks.GetFile(), r.classifyRead(request.IsPrefetch, request.IsMirror), 0)
 		}
 	case *wire.LookupRequest:
-		record(request.Volume, request.File, wire.FileAuditRecord_READ, request.Snapshot)
+		action, snapshot := r.classifyRead(request.IsPrefetch, request.IsMirror), request.Snapshot
+		if action == wire.FileAuditRecord_MIRROR && format.IsHiddenSnapshot(snapshot) {
+			snapshot = 0 // Each round has another one, which stands for the live file.
+		}
+		record(request.Volume, request.File, action, snapshot)
 	case *wire.AcquireReadLeasesRequest:
 		for _, lease := range request.Requested {
 			if lease.GetIsContents() {
@@ -153,6 +159,16 @@ func (r *Recorder) recordRequest(principal string, request rpc.Message) (err err
 		}
 	}
 	return err
+}
+
+func (r *Recorder) classifyRead(isPrefetch, isMirror bool) wire.FileAuditRecord_Action {
+	switch {
+	case !isPrefetch && !isMirror || !r.config.HasFeatureLevel4():
+		return wire.FileAuditRecord_READ
+	case isMirror:
+		return wire.FileAuditRecord_MIRROR
+	}
+	return wire.FileAuditRecord_PREFETCH
 }
 
 // recordAccess sets a.hour.

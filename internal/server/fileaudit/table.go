@@ -19,7 +19,7 @@ import (
 
 // Key prefixes in a shard. A device is the first 16 bytes of the SHA-256 of its principal.
 const (
-	prefixRecord byte = 0x60 + iota // volume, device, service hour, hour, file, action, snapshot -> wire.FileAuditRecord
+	prefixRecord byte = 0x60 + iota // volume, device, service hour, hour, file, action, snapshot, entry -> wire.FileAuditRecord
 	prefixDevice                    // volume, device -> wire.FileAuditDevice
 	prefixName                      // volume, file -> wire.FileAuditName
 )
@@ -72,9 +72,30 @@ func openWriter(tx kv.Writer, deviceKey []byte) *Writer {
 
 // AddRecord ignores a record if the same hour has an equal one. That of a removal also sets the name of its file.
 func (w *Writer) AddRecord(record *wire.FileAuditRecord, serviceTime time.Duration) {
+	w.addRecord(record, serviceTime, nil)
+}
+
+// AddEntryRecord is AddRecord for a rename or removal. It equals only one of the same entry, whose name has nameHash, so no
+// name of the file is lost.
+func (w *Writer) AddEntryRecord(record *wire.FileAuditRecord, serviceTime time.Duration, nameHash []byte) {
+	entryHash := sha256.Sum256(slices.Concat(record.Parent, nameHash))
+	if w.addRecord(record, serviceTime, entryHash[:format.IDSize]); record.Action == wire.FileAuditRecord_RENAME {
+		w.updateName(record.File, func(name *wire.FileAuditName) {
+			name.RenamedParent, name.RenamedSealedName = record.Parent, record.SealedName
+		})
+	}
+}
+
+// FindRenamedEntry returns the source of the last rename of file, if the audit has one.
+func FindRenamedEntry(reader kv.Reader, volume uint64, file []byte) (parent, sealedName []byte) {
+	name := wire.DecodeStored[wire.FileAuditName](reader.Get(encodeVolumeKey(prefixName, volume, file)))
+	return name.GetRenamedParent(), name.GetRenamedSealedName()
+}
+
+func (w *Writer) addRecord(record *wire.FileAuditRecord, serviceTime time.Duration, keySuffix []byte) {
 	key := binary.BigEndian.AppendUint32(replacePrefix(prefixRecord, w.deviceKey), uint32(serviceTime/time.Hour))
 	key = binary.BigEndian.AppendUint32(key, uint32(record.TimeNs/int64(time.Hour)))
-	key = binary.AppendUvarint(append(append(key, record.File...), byte(record.Action)), record.Snapshot)
+	key = append(binary.AppendUvarint(append(append(key, record.File...), byte(record.Action)), record.Snapshot), keySuffix...)
 	if w.tx.Get(key) == nil {
 		w.tx.Set(key, wire.MustMarshal(record))
 		w.updateName(record.File, func(name *wire.FileAuditName) { name.ReferenceCount++ })
@@ -150,6 +171,10 @@ func (w *Writer) Flush() {
 	}
 }
 
+func isContentAccess(action wire.FileAuditRecord_Action) bool {
+	return wire.FileAuditRecord_READ <= action && action <= wire.FileAuditRecord_RESEAL || action == wire.FileAuditRecord_PREFETCH || action == wire.FileAuditRecord_MIRROR
+}
+
 // ValidateRequest accepts the records that a Recorder can send.
 func ValidateRequest(request *wire.RecordFileAuditRequest) error {
 	recordCount := 0
@@ -158,7 +183,7 @@ func ValidateRequest(request *wire.RecordFileAuditRequest) error {
 			return errcode.New(errcode.InvalidArgument, "batch has a principal of %d bytes and %d records, expected 1 to %d bytes and a record", size, len(batch.GetRecords()), maxPrincipalSize)
 		}
 		for _, record := range batch.Records {
-			if recordCount++; len(record.GetFile()) != format.IDSize || record.Action < wire.FileAuditRecord_READ || record.Action > wire.FileAuditRecord_RESEAL {
+			if recordCount++; len(record.GetFile()) != format.IDSize || !isContentAccess(record.Action) {
 				return errcode.New(errcode.InvalidArgument, "record has file %x and action %s, expected an ID and an access to contents", record.GetFile(), record.GetAction())
 			}
 		}

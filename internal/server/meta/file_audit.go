@@ -26,6 +26,7 @@ func (s *Server) registerFileAudit() {
 			}
 			return 0
 		},
+		HasFeatureLevel4: func() bool { return s.features.HasLevelWithoutWaiting(format.FeatureLevel4) },
 		Send: func(ctx context.Context, shard uint32, request *wire.RecordFileAuditRequest) error {
 			_, err := routing.Call(ctx, s.router, shard, wire.RecordFileAudit, request)
 			return err

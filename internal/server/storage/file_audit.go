@@ -20,6 +20,10 @@ func (s *Server) registerFileAudit() {
 			}
 			return 0
 		},
+		HasFeatureLevel4: func() bool {
+			current := s.assignment.Load()
+			return current != nil && current.MetaFeatureLevel >= format.FeatureLevel4
+		},
 		Send: func(ctx context.Context, shard uint32, request *wire.RecordFileAuditRequest) error {
 			_, err := metaclient.Call(ctx, s.meta, shard, wire.RecordFileAudit, request)
 			return err

@@ -129,6 +129,8 @@ func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.I
 	switch {
 	case request.GetLink().GetTrashId() != 0:
 		return t.restoreTrashRecord(request.GetLink())
+	case request.GetLink().GetIsTrashCopy():
+		return t.addTrashCopy(request.GetLink())
 	case request.GetResealName().GetTrashId() != 0:
 		t.resealTrashRecord(request.GetResealName())
 		return nil, nil

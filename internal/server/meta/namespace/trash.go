@@ -102,6 +102,25 @@ func (t treeWriter) addTrashRecord(parent []byte, child *wire.InodeView, isRepla
 	storeInode(t.tx, address{t.volume, format.FileID(child.File)}, child.Inode)
 }
 
+// addTrashCopy keeps a copy of the contents that are about to be overwritten in the child of an entry.
+func (t treeWriter) addTrashCopy(link *wire.ChangeNamespaceRequest_Link) (*wire.InodeView, error) {
+	file := format.FileID(link.Value.Child)
+	inode, err := t.getInode(file)
+	if err == nil {
+		_, err = t.getEntry(link.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if inode.Type != wire.Inode_FILE || !inode.Linkable {
+		return nil, errcode.New(errcode.InvalidArgument, "link has is_trash_copy, but inode %s is no regular file or has had a name", file)
+	}
+	inode.Linkable = false
+	t.storeChangedInode(file, inode)
+	t.addTrashRecord(link.Key.Parent, &wire.InodeView{File: file[:], Inode: inode, SealedName: link.Value.SealedName}, true)
+	return &wire.InodeView{File: file[:], Inode: inode}, nil
+}
+
 // deleteTrashRecord ignores a record that does not exist. A TRASHED inode has had its grace period, so it is
 // reclaimed with its last record.
 func (t treeWriter) deleteTrashRecord(id uint64) {

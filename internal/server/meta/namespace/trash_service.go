@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
@@ -21,6 +22,14 @@ func (s *service) prepareTrash(ctx context.Context, command *wire.NamespaceComma
 	restoredID := request.GetLink().GetTrashId()
 	if restoredID != 0 || request.GetResealName().GetTrashId() != 0 || request.GetSetAttributes().GetAllowTrashed() {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel3); err != nil {
+			return err
+		}
+	}
+	if request.GetLink().GetIsTrashCopy() {
+		if restoredID != 0 {
+			return errcode.New(errcode.InvalidArgument, "link has both is_trash_copy and trash_id %d", restoredID)
+		}
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
 			return err
 		}
 	}
@@ -81,6 +90,9 @@ func (s *service) listTrash(ctx context.Context, _ rpc.Peer, request *wire.ListT
 		err = cmp.Or(err, s.readLocalTrash(request.Volume, func(t treeReader) {
 			for _, record := range batch {
 				if inode := t.findInode(format.FileID(record.Child)); inode != nil { // Otherwise it was purged after the scan.
+					if inode.Type == wire.Inode_FILE {
+						record.RenamedParent, record.RenamedSealedName = fileaudit.FindRenamedEntry(t.reader, request.Volume, record.Child)
+					}
 					page.Records, page.Views = append(page.Records, record), append(page.Views, &wire.InodeView{File: record.Child, Inode: inode})
 				}
 			}

@@ -1,0 +1,75 @@
+package vfs
+
+// A front end that replaces all contents of a file in place keeps its hard links and open descriptors, but leaves nothing in
+// the trash. So it adds a copy first. Only a client can make one, because each block is sealed for its file.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+// maxTrashCopyBlocks bounds the transfer that delays an overwrite.
+const maxTrashCopyBlocks = 1 << 30 / format.BlockSize
+
+// CopyToTrash is Inodes.CopyToTrash for the file that Stat returned as expected.
+func (v *Volume) CopyToTrash(ctx context.Context, path string, expected fs.FileInfo) (err error) {
+	defer wrapPathError(ctx, "copy to the trash", path, &err)
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil {
+		return err
+	}
+	return v.Inodes().CopyToTrash(ctx, target.parent, target.getStoredName(), expected.(*fileInfo).info)
+}
+
+// CopyToTrash adds a copy of a regular file to the trash, as if the file had replaced it. It fails with content.ErrNameChanged
+// if the file has left its entry. An overwrite must remain possible, so it adds nothing for a file that is damaged or exceeds
+// maxTrashCopyBlocks, or if space or quota is lacking.
+func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {
+	if !info.Mode.IsRegular() || info.StoredBlockCount > maxTrashCopyBlocks {
+		return nil
+	}
+	if isAccepted, err := n.tree.AcceptsTrashCopies(ctx); !isAccepted {
+		return err
+	}
+	switch err := n.uploadTrashCopy(ctx, parent, name, info); {
+	case errors.Is(err, errcode.NoSpace), errcode.IsDamage(err):
+		return nil
+	case errors.Is(err, errcode.Conflict), errors.Is(err, errcode.FileDeleted):
+		return content.ErrNameChanged
+	default:
+		return downgradeUnknownOutcome(err)
+	}
+}
+
+func (n *Inodes) uploadTrashCopy(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {
+	file, err := n.OpenInode(ctx, info, name, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	pinned, err := file.Pin()
+	if err != nil {
+		return err
+	}
+	defer pinned.Close()
+	attributes, err := n.tree.GetExtendedAttributes(ctx, info.ID)
+	if err != nil {
+		return err
+	}
+	inode := namespace.NewInode{Mode: namespace.RemoveSetID(info.Mode), UID: info.UID, GID: info.GID, DOSAttributes: info.DOSAttributes}
+	source, err := startUpload(NewSparseReader(pinned, pinned), &inode, PutOptions{ModTime: info.ModifyTime, ExtendedAttributes: attributes})
+	if err != nil {
+		return err
+	}
+	_, err = (&Volume{tree: n.tree}).putUnlinked(ctx, inode, source, func(v *Volume, id format.FileID) error {
+		return v.tree.AddTrashCopy(ctx, id, parent, name, info)
+	})
+	return err
+}
