@@ -77,7 +77,7 @@ func (m *mirror) refillRange(ctx context.Context, blocks *wire.FragmentRange) er
 		return err
 	}
 	window := &wire.BackupWindow{File: blocks.File, Extents: []*wire.Extent{{FirstBlock: blocks.FirstBlock, BlockCount: blocks.BlockCount, WriteId: blocks.WriteId}}}
-	if err := backup.FetchWindow(ctx, m.primary, blocks.Volume, window); errcode.IsDamage(err) {
+	if err := backup.FetchWindow(ctx, m.primary, blocks.Volume, window, acceptsMirrorGets(m.primary.Client)); errcode.IsDamage(err) {
 		return nil
 	} else if err != nil {
 		return err
