@@ -84,16 +84,18 @@ func (x *Quota) GetUsedBlocks() uint64 {
 	return 0
 }
 
-// LimitedCommitCommand is a shard's command: a commit to a volume with a quota.
+// LimitedCommitCommand is a shard's command: a commit to a volume with a quota, or one with a hole.
 type LimitedCommitCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *CommitRequest         `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The shard's share. Below feature level 2: the quota, less what the other shards were known to use.
 	ShardLimitBlocks uint64 `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
 	// The QuotaShares.version of the share. It is set from feature level 2 on, which the messages below need too.
-	ShareVersion  *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShareVersion *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
+	// A long hole over more extents becomes a range tombstone. 0 is no limit. It needs feature level 4.
+	MaxHoleExtents uint32 `protobuf:"varint,4,opt,name=max_hole_extents,json=maxHoleExtents,proto3" json:"max_hole_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LimitedCommitCommand) Reset() {
@@ -143,6 +145,13 @@ func (x *LimitedCommitCommand) GetShardLimitBlocks() uint64 {
 func (x *LimitedCommitCommand) GetShareVersion() uint64 {
 	if x != nil && x.ShareVersion != nil {
 		return *x.ShareVersion
+	}
+	return 0
+}
+
+func (x *LimitedCommitCommand) GetMaxHoleExtents() uint32 {
+	if x != nil {
+		return x.MaxHoleExtents
 	}
 	return 0
 }
@@ -420,11 +429,12 @@ const file_quota_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
 	"\flimit_blocks\x18\x02 \x01(\x04R\vlimitBlocks\x12\x1f\n" +
 	"\vused_blocks\x18\x03 \x01(\x04R\n" +
-	"usedBlocks\"\xb0\x01\n" +
+	"usedBlocks\"\xda\x01\n" +
 	"\x14LimitedCommitCommand\x12.\n" +
 	"\x06commit\x18\x01 \x01(\v2\x16.blindfs.CommitRequestR\x06commit\x12,\n" +
 	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocks\x12(\n" +
-	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01B\x10\n" +
+	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01\x12(\n" +
+	"\x10max_hole_extents\x18\x04 \x01(\rR\x0emaxHoleExtentsB\x10\n" +
 	"\x0e_share_version\"W\n" +
 	"\vQuotaShares\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x18\n" +

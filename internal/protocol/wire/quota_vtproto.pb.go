@@ -98,6 +98,11 @@ func (m *LimitedCommitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxHoleExtents != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxHoleExtents))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ShareVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShareVersion))
 		i--
@@ -380,6 +385,9 @@ func (m *LimitedCommitCommand) SizeVT() (n int) {
 	}
 	if m.ShareVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ShareVersion))
+	}
+	if m.MaxHoleExtents != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxHoleExtents))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -675,6 +683,25 @@ func (m *LimitedCommitCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShareVersion = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxHoleExtents", wireType)
+			}
+			m.MaxHoleExtents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxHoleExtents |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

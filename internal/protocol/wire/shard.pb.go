@@ -421,8 +421,10 @@ type RangeTombstone struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	FirstBlock uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	// Blocks at or past this index were already absent or hidden.
-	EndBlock      uint64 `protobuf:"varint,3,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
+	// Blocks at or past this index were already absent or hidden, unless is_hole is set.
+	EndBlock uint64 `protobuf:"varint,3,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
+	// The blocks at or past end_block stay. It needs feature level 4.
+	IsHole        bool `protobuf:"varint,4,opt,name=is_hole,json=isHole,proto3" json:"is_hole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *RangeTombstone) GetEndBlock() uint64 {
 		return x.EndBlock
 	}
 	return 0
+}
+
+func (x *RangeTombstone) GetIsHole() bool {
+	if x != nil {
+		return x.IsHole
+	}
+	return false
 }
 
 // SweepRecord is the progress of a file's background work.
@@ -1030,14 +1039,15 @@ const file_shard_proto_rawDesc = "" +
 	"\acurrent\x18\x01 \x01(\v2\x18.blindfs.ContentsVersionR\acurrent\x12I\n" +
 	"\x13skipped_generations\x18\x02 \x03(\v2\x18.blindfs.GenerationRangeR\x12skippedGenerations\x12%\n" +
 	"\x0espans_recovery\x18\x03 \x01(\bR\rspansRecovery\x12'\n" +
-	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\"n\n" +
+	"\x0frecovery_number\x18\x04 \x01(\rR\x0erecoveryNumber\"\x87\x01\n" +
 	"\x0eRangeTombstone\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1b\n" +
-	"\tend_block\x18\x03 \x01(\x04R\bendBlock\"\xa7\x01\n" +
+	"\tend_block\x18\x03 \x01(\x04R\bendBlock\x12\x17\n" +
+	"\ais_hole\x18\x04 \x01(\bR\x06isHole\"\xa7\x01\n" +
 	"\vSweepRecord\x12!\n" +
 	"\fswept_groups\x18\x01 \x01(\rR\vsweptGroups\x12)\n" +
 	"\x10tombstone_cursor\x18\x02 \x01(\fR\x0ftombstoneCursor\x12%\n" +

@@ -412,6 +412,16 @@ func (m *RangeTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHole {
+		i--
+		if m.IsHole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndBlock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndBlock))
 		i--
@@ -1061,6 +1071,9 @@ func (m *RangeTombstone) SizeVT() (n int) {
 	}
 	if m.EndBlock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndBlock))
+	}
+	if m.IsHole {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2160,6 +2173,26 @@ func (m *RangeTombstone) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -215,11 +216,19 @@ func (c *pendingCommit) encodeCommand(canWait bool) ([]byte, error) {
 			return nil
 		})
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case limit == 0:
+	}
+	var maxHoleExtents uint32
+	if request.Hole != nil && c.server.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
+		maxHoleExtents = content.MaxImmediateHoleExtents
+	}
+	if limit == 0 && maxHoleExtents == 0 {
 		return encodeCommand(kindCommit, request)
 	}
-	return encodeCommand(kindLimitedCommit, &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: shares.GetShare(c.target.Index), ShareVersion: &shares.Version})
+	command := &wire.LimitedCommitCommand{Commit: request, ShardLimitBlocks: math.MaxUint64, MaxHoleExtents: maxHoleExtents}
+	if limit != 0 {
+		command.ShardLimitBlocks, command.ShareVersion = shares.GetShare(c.target.Index), &shares.Version
+	}
+	return encodeCommand(kindLimitedCommit, command)
 }

@@ -65,7 +65,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkQuota(request.Edge); err != nil {
 		return nil, err
 	}
-	if err := e.checkTruncation(request.Edge); err != nil {
+	if err := cmp.Or(e.checkTruncation(request.Edge), e.checkHole(request)); err != nil {
 		return nil, err
 	}
 
@@ -170,9 +170,9 @@ func (e *editor) applyCommit(request *wire.CommitRequest) {
 		kind = wire.Change_TRUNCATED
 		e.truncateBlocks(edge.TruncatedBlockCount, generation)
 	}
-	if hole := request.Hole; hole != nil {
+	if request.Hole != nil {
 		kind = wire.Change_TRUNCATED
-		e.removeBlocks(hole.FirstBlock, hole.FirstBlock+uint64(hole.BlockCount), generation)
+		e.punchHole(request, generation)
 	}
 	for _, committed := range request.Extents {
 		e.insertExtent(committed, generation, kind)

@@ -145,9 +145,9 @@ func (e *editor) applyRangeTombstones(stored page) page {
 	for i := range stored.getCount() {
 		rest := stored.getExtent(i)
 		for _, tombstone := range e.record.RangeTombstones {
-			if truncated := rest.clip(tombstone.FirstBlock, format.MaxBlockCount); rest.born < tombstone.Generation && !truncated.isEmpty() {
-				e.retireExtent(truncated, tombstone.Generation, wire.Change_TRUNCATED)
-				rest = rest.clip(0, tombstone.FirstBlock)
+			var hidden extent
+			if rest, hidden = rest.splitAtTombstone(tombstone); !hidden.isEmpty() {
+				e.retireExtent(hidden, tombstone.Generation, wire.Change_TRUNCATED)
 			}
 		}
 		remaining.data = rest.appendTo(remaining.data)

@@ -131,8 +131,8 @@ func (f *file) scanStripe(first, end uint64, withRetained bool) (extents []store
 // clipTruncated returns the part of a page's extent that the map holds at a generation.
 func (f *file) clipTruncated(e extent, generation uint64) extent {
 	for _, tombstone := range f.record.RangeTombstones {
-		if e.born < tombstone.Generation && tombstone.Generation <= generation {
-			e = e.clip(0, tombstone.FirstBlock)
+		if tombstone.Generation <= generation {
+			e, _ = e.splitAtTombstone(tombstone)
 		}
 	}
 	return e

@@ -41,6 +41,8 @@ type model struct {
 	random *rand.Rand
 	files  []*modelFile
 	pins   []*modelPin
+	// hasHoleTombstones adds long holes, and leaves each to the sweep.
+	hasHoleTombstones bool
 
 	feedCursor uint64
 	// stored is false for a block version that the feed has added and removed.
@@ -50,10 +52,10 @@ type model struct {
 
 func TestModel(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	for seed := range uint64(48) {
+	for seed := range uint64(64) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)), stored: map[blockVersion]bool{}}
+			m := &model{fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)), stored: map[blockVersion]bool{}, hasHoleTombstones: seed >= 48}
 			for step := range 300 {
 				if step == []int{0, 0, 100, -1}[seed%4] {
 					m.update((*Batch).EnableStripeRecords)
@@ -111,6 +113,10 @@ func (m *model) runStep() {
 			first := m.drawStart(holeEnd)
 			request.Hole = &wire.BlockRange{FirstBlock: first, BlockCount: uint32(holeEnd - first)}
 		}
+		if minCount := uint64(maxImmediateTruncationBlocks + 1); m.hasHoleTombstones && choice >= 15 && file.blockCount > minCount+1 {
+			count := minCount + m.drawBlock(file.blockCount-minCount)
+			request.Hole = &wire.BlockRange{FirstBlock: m.drawBlock(file.blockCount - count), BlockCount: uint32(count)}
+		}
 		m.commitToModel(file, request)
 	case choice < 45:
 		end := file.blockCount + m.drawBlock(modelBlocks-file.blockCount+1)
@@ -162,7 +168,11 @@ func (m *model) commitToModel(file *modelFile, request *wire.CommitRequest) {
 	if request.Create {
 		request.ReadSet = nil
 	}
-	m.commit(request)
+	if m.hasHoleTombstones {
+		m.commitWithHoleLimit(request, 1)
+	} else {
+		m.commit(request)
+	}
 	file.generation++
 	if edge := request.Edge; edge != nil {
 		file.blockCount = edge.BlockCount
