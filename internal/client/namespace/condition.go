@@ -7,6 +7,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/seal"
@@ -33,7 +34,7 @@ type EntryCondition struct {
 type conditionSet struct {
 	conditions []EntryCondition
 	sessionID  uint64
-	// ancestors are from RequireAncestry. They take the room in a request that conditions leave.
+	// ancestors are from RequireAncestry.
 	ancestors []EntryCondition
 	// isAncestry is set by ChangeWithin, whose conditions checkAncestry can evaluate.
 	isAncestry bool
@@ -96,14 +97,29 @@ func (t *Tree) checkPlaintextUnchanged(ctx context.Context, expected *Info) erro
 	return err
 }
 
-// addConditions adds the conditions of the handle to request.
+// checkConditionCount fails unless one request can have all of set.
+func (t *Tree) checkConditionCount(ctx context.Context, set conditionSet) error {
+	switch totalCount := len(set.conditions) + len(set.ancestors); {
+	case len(set.conditions) > wire.MaxEntryConditions:
+		return errcode.New(errcode.InvalidArgument, "change has %d conditions, expected at most %d", len(set.conditions), wire.MaxEntryConditions)
+	case totalCount > wire.MaxPathConditions:
+		return errcode.New(errcode.InvalidArgument, "the paths of a conditional change have %d distinct entries, expected at most %d", totalCount, wire.MaxPathConditions)
+	case totalCount > wire.MaxEntryConditions:
+		return t.volume.Client.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, fmt.Sprintf("a conditional change whose paths have over %d distinct entries", wire.MaxEntryConditions))
+	}
+	return nil
+}
+
+// addConditions adds every condition of the handle to request, or fails.
 func (t *Tree) addConditions(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) error {
 	set := t.conditions
 	if set.sessionID != 0 && set.sessionID != request.Operation.Session {
 		return errcode.New(errcode.LockLost, "session %d expired after it checked the conditions", set.sessionID)
 	}
-	ancestorCount := min(len(set.ancestors), max(0, wire.MaxEntryConditions-len(set.conditions)))
-	for _, condition := range slices.Concat(set.conditions, set.ancestors[:ancestorCount]) {
+	if err := t.checkConditionCount(ctx, set); err != nil {
+		return err
+	}
+	for _, condition := range slices.Concat(set.conditions, set.ancestors) {
 		key, err := t.buildChangeKey(ctx, keys, entryName{condition.Parent, condition.Name})
 		if err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-const maxConditionCount = wire.MaxEntryConditions
+const maxConditionCount = wire.MaxPathConditions
 
 func validateConditions(conditions []*wire.EntryCondition) (err error) {
 	if len(conditions) > maxConditionCount {

@@ -106,6 +106,11 @@ func (s *service) changeNamespace(ctx context.Context, peer rpc.Peer, request *w
 			return nil, err
 		}
 	}
+	if len(request.Conditions) > wire.MaxEntryConditions {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.checkSpace(ctx, request); err != nil {
 		return nil, err
 	}
