@@ -77,7 +77,7 @@ func (l *lockedFile) applyBatch(ctx context.Context, first *lockCall, queued []*
 	if conflict, err := l.applyChanges(ctx, changes); conflict == nil && err == nil {
 		for _, call := range batch {
 			call.isApplied = true
-			l.table.queue.removeCall(lockKey{l.file.Volume.ID, l.file.ID}, call)
+			l.table.queue.removeCall(newLockKey(l.file.Volume, l.file.ID), call)
 		}
 	}
 }

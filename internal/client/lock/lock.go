@@ -55,7 +55,7 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 	if err := m.volume.Client.CheckOpen(); err != nil {
 		return nil, err
 	}
-	queue, key, call := &m.table.queue, lockKey{m.volume.ID, id}, &lockCall{ctx: ctx, changes: changes}
+	queue, key, call := &m.table.queue, newLockKey(m.volume, id), &lockCall{ctx: ctx, changes: changes}
 	queue.addCall(key, call)
 	conflict, err := m.runUntilDefinite(ctx, id, func(lifetime context.Context, locked *lockedFile) (*Conflict, error) {
 		if locked.applyBatch(lifetime, call, queue.removeCall(key, call)); call.isApplied {

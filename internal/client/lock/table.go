@@ -19,9 +19,15 @@ type Scope func(file format.FileID, held Lock) bool
 // IncludeEveryLock is the Scope of a mutation that has no caller of its own.
 func IncludeEveryLock(format.FileID, Lock) bool { return true }
 
+// lockKey separates a snapshot's file, which can have no lock, from the live one.
 type lockKey struct {
-	volume format.VolumeID
-	file   format.FileID
+	volume     format.VolumeID
+	snapshotID uint64
+	file       format.FileID
+}
+
+func newLockKey(volume *session.Volume, id format.FileID) lockKey {
+	return lockKey{volume.ID, volume.SnapshotID, id}
 }
 
 // Table has the files on which a client holds or is changing locks.
@@ -70,7 +76,7 @@ type lockedFile struct {
 // runStep queues step on a file and waits for it. The step runs on even if ctx ends, until it has
 // an answer or the client closes, so that the client always knows which locks it holds.
 func (t *Table) runStep(ctx context.Context, file *session.File, step func(context.Context, *lockedFile) error) error {
-	key, done := lockKey{file.Volume.ID, file.ID}, make(chan struct{})
+	key, done := newLockKey(file.Volume, file.ID), make(chan struct{})
 	t.mutex.Lock()
 	if t.files[key] == nil {
 		t.files[key] = &lockedFile{table: t, file: file, changed: make(chan struct{})}
@@ -173,7 +179,7 @@ func (m *Manager) HasLocksOfHandle(id format.FileID, handle uint64) bool {
 	t := m.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	locked := t.files[lockKey{m.volume.ID, id}]
+	locked := t.files[newLockKey(m.volume, id)]
 	return locked != nil && slices.ContainsFunc(locked.held, func(held Lock) bool { return held.Handle == handle })
 }
 
@@ -192,7 +198,7 @@ func (m *Manager) CheckLocks(ctx context.Context, id format.FileID) error {
 	t := m.table
 	t.mutex.Lock()
 	var observed lockedFile
-	if locked := t.files[lockKey{m.volume.ID, id}]; locked != nil {
+	if locked := t.files[newLockKey(m.volume, id)]; locked != nil {
 		observed = lockedFile{table: t, file: locked.file, sessionID: locked.sessionID, held: locked.held}
 	}
 	t.mutex.Unlock()
