@@ -213,19 +213,21 @@ Only the volume's administrators can change it.`,
 		Example: "  blindfs trash policy --retention 720h --volume legal\n  blindfs trash policy --retention 0 --volume builds",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, volume trashVolume, _ []string) error {
+		applyFlags := func(policy *vfs.TrashPolicy) {
+			if command.Flags().Changed("retention") {
+				policy.Retention = retention
+			}
+			if command.Flags().Changed("max-entries") {
+				policy.MaxEntryCount = maxEntryCount
+			}
+			if command.Flags().Changed("max-size") {
+				policy.MaxBytes = uint64(maxSize)
+			}
+		}
 		status, err := volume.GetTrashStatus(command.Context())
 		policy := status.TrashPolicy
-		if command.Flags().Changed("retention") {
-			policy.Retention = retention
-		}
-		if command.Flags().Changed("max-entries") {
-			policy.MaxEntryCount = maxEntryCount
-		}
-		if command.Flags().Changed("max-size") {
-			policy.MaxBytes = uint64(maxSize)
-		}
-		if err == nil && policy != status.TrashPolicy {
-			if err = volume.SetTrashPolicy(command.Context(), policy); err == nil {
+		if applyFlags(&policy); err == nil && policy != status.TrashPolicy {
+			if err = volume.UpdateTrashPolicy(command.Context(), applyFlags); err == nil {
 				status, err = volume.GetTrashStatus(command.Context())
 			}
 		}

@@ -25,7 +25,12 @@ func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand
 	if command.GetKeepChanges() != nil || command.GetFollow() != nil {
 		command.DeviceProof, command.CreatorApproval = c.SignDeviceProof(c.Meta().GetCachedCluster().Placement.GetClusterId()), c.Config().Trust.CreatorApproval
 	}
-	response, err := session.CallCluster(ctx, c.Client, wire.ChangeSite, command)
+	method := wire.ChangeSite
+	switch command.Command.(type) {
+	case *wire.SiteCommand_DetachStandby, *wire.SiteCommand_Fence, *wire.SiteCommand_BeginPromotion, *wire.SiteCommand_FinishPromotion:
+		method = method.AsIdempotentMutation() // The other commands are steps of the mirror, which repeats them after Unavailable.
+	}
+	response, err := session.CallCluster(ctx, c.Client, method, command)
 	if errors.Is(err, errcode.SessionExpired) {
 		c.DiscardSession(command.Session)
 	}

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -113,6 +114,11 @@ func (t *Tree) openTrashRecord(ctx context.Context, sealed *wire.TrashRecord, vi
 
 // RestoreTrashRecord moves a record out of the trash, to an unused name. A directory is empty afterwards.
 func (t *Tree) RestoreTrashRecord(ctx context.Context, record *TrashRecord, parent format.FileID, name string) error {
+	if record.Info.Mode.IsRegular() { // The shard returns the contents to the quota before it checks the name.
+		if _, err := t.Lookup(ctx, parent, name); err == nil {
+			return errcode.New(errcode.Exists, "%q", name)
+		}
+	}
 	_, err := t.linkInode(ctx, record.Info.ID, entryName{parent, name}, false, record.ID)
 	return err
 }
@@ -144,12 +150,27 @@ func (t *Tree) GetTrashSummary(ctx context.Context) (*wire.TrashSummary, error) 
 
 // SetTrashPolicy replaces the policy of the trash. It sets policy.Version.
 func (t *Tree) SetTrashPolicy(ctx context.Context, policy *wire.TrashPolicy) error {
-	summary, err := t.GetTrashSummary(ctx)
-	if err == nil {
+	return t.UpdateTrashPolicy(ctx, func(*wire.TrashPolicy) (*wire.TrashPolicy, error) { return policy, nil })
+}
+
+// UpdateTrashPolicy replaces the policy of the trash by the result of update, atomically, and sets its Version. It calls
+// update again if another client has changed the policy meanwhile.
+func (t *Tree) UpdateTrashPolicy(ctx context.Context, update func(current *wire.TrashPolicy) (*wire.TrashPolicy, error)) error {
+	for {
+		summary, err := t.GetTrashSummary(ctx)
+		if err != nil {
+			return err
+		}
+		policy, err := update(summary.Policy)
+		if err != nil {
+			return err
+		}
 		policy.Version = summary.Policy.GetVersion() + 1
 		_, err = callTrashMethod(ctx, t, wire.SetTrashPolicy, &wire.SetTrashPolicyRequest{Volume: uint64(t.volume.ID), Policy: policy, DeviceProof: t.signDeviceProof()})
+		if !errors.Is(err, errcode.Conflict) {
+			return err
+		}
 	}
-	return err
 }
 
 func (t *Tree) signDeviceProof() []byte { return t.volume.Client.SignDeviceProof(uint64(t.volume.ID)) }

@@ -139,17 +139,29 @@ func (v *Volume) EmptyTrash(ctx context.Context) (err error) {
 func (v *Volume) GetTrashStatus(ctx context.Context) (_ TrashStatus, err error) {
 	defer wrapTrashError(ctx, "get trash status", &err)
 	summary, err := v.tree.GetTrashSummary(ctx)
-	policy := TrashPolicy{summary.Policy.GetRetention(), summary.Policy.GetMaxRecordCount(), summary.Policy.GetMaxBlockCount() * format.BlockSize}
-	return TrashStatus{policy, summary.RecordCount, summary.BlockCount * format.BlockSize}, err
+	return TrashStatus{decodeTrashPolicy(summary.Policy), summary.RecordCount, summary.BlockCount * format.BlockSize}, err
+}
+
+func decodeTrashPolicy(policy *wire.TrashPolicy) TrashPolicy {
+	return TrashPolicy{policy.GetRetention(), policy.GetMaxRecordCount(), policy.GetMaxBlockCount() * format.BlockSize}
 }
 
 // SetTrashPolicy also applies to the entries that exist. The caller must administer the volume.
-func (v *Volume) SetTrashPolicy(ctx context.Context, policy TrashPolicy) (err error) {
+func (v *Volume) SetTrashPolicy(ctx context.Context, policy TrashPolicy) error {
+	return v.UpdateTrashPolicy(ctx, func(current *TrashPolicy) { *current = policy })
+}
+
+// UpdateTrashPolicy is SetTrashPolicy for the fields that update changes, atomically. It may call update again.
+func (v *Volume) UpdateTrashPolicy(ctx context.Context, update func(*TrashPolicy)) (err error) {
 	defer wrapTrashError(ctx, "set trash policy", &err)
-	if retention := policy.Retention; retention < 0 || retention%time.Second != 0 || retention/time.Second > math.MaxUint32 {
-		return errcode.New(errcode.InvalidArgument, "retention is %v, expected 0 to %d whole seconds", retention, uint32(math.MaxUint32))
-	}
-	return v.tree.SetTrashPolicy(ctx, &wire.TrashPolicy{
-		RetentionSeconds: uint32(policy.Retention / time.Second), MaxRecordCount: policy.MaxEntryCount, MaxBlockCount: policy.MaxBytes / format.BlockSize,
+	return v.tree.UpdateTrashPolicy(ctx, func(current *wire.TrashPolicy) (*wire.TrashPolicy, error) {
+		policy := decodeTrashPolicy(current)
+		update(&policy)
+		if retention := policy.Retention; retention < 0 || retention%time.Second != 0 || retention/time.Second > math.MaxUint32 {
+			return nil, errcode.New(errcode.InvalidArgument, "retention is %v, expected 0 to %d whole seconds", retention, uint32(math.MaxUint32))
+		}
+		return &wire.TrashPolicy{
+			RetentionSeconds: uint32(policy.Retention / time.Second), MaxRecordCount: policy.MaxEntryCount, MaxBlockCount: policy.MaxBytes / format.BlockSize,
+		}, nil
 	})
 }

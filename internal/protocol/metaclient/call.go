@@ -40,7 +40,7 @@ const (
 // other servers after transient errors and while a server is silent or slow. A server that still follows
 // a silent leader forwards the request to it. No copy of the request is abandoned, so a handler may block
 // for long. When ctx ends, the error is Unavailable. A mutation that may have taken effect fails with
-// OutcomeUnknown instead, whatever the cause. At most one of its copies applies.
+// OutcomeUnknown instead, whatever the cause. At most one of its copies applies, unless it is idempotent.
 func Call[Request, Response any](ctx context.Context, c *Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
 	if method.IsMutation() {
 		id, err := c.beginMutation(ctx)
@@ -79,7 +79,10 @@ func route[Request, Response any](ctx context.Context, c *Client, group uint32, 
 		r.preferred = first.GetAddress()
 	}
 	err := r.Run(ctx, c.pool, r)
-	if method.IsMutation() {
+	if method.IsIdempotentMutation() {
+		r.copies.countUnresolvedRefusals(err)
+	}
+	if method.IsMutation() || method.IsIdempotentMutation() {
 		if err = r.copies.classifyMutationError(err); err == nil && !endsWithSession(request) {
 			c.hasMutated.Store(true)
 		}

@@ -11,6 +11,8 @@ import (
 type deliveries struct {
 	// unresolvedCount copies are in flight, or have ended without an answer that says what they did.
 	unresolvedCount int
+	// refusedCount copies have ended with NotLeader or Overloaded.
+	refusedCount int
 }
 
 func (d *deliveries) recordSend() { d.unresolvedCount++ }
@@ -19,6 +21,17 @@ func (d *deliveries) recordResult(err error) {
 	code := errcode.GetCode(err)
 	if errors.Is(err, rpc.ErrNotSent) || code != errcode.Unavailable && code != errcode.Closed && code != errcode.Internal {
 		d.unresolvedCount--
+	}
+	if !errors.Is(err, rpc.ErrNotSent) && (code == errcode.NotLeader || code == errcode.Overloaded) {
+		d.refusedCount++
+	}
+}
+
+// countUnresolvedRefusals is for a method whose handler can return NotLeader or Overloaded after a proposal. Such a copy
+// may apply, which matters if err, the result of the call, is not the answer of a later leader.
+func (d *deliveries) countUnresolvedRefusals(err error) {
+	if errors.Is(err, errcode.Unavailable) {
+		d.unresolvedCount += d.refusedCount
 	}
 }
 

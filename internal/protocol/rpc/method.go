@@ -26,6 +26,7 @@ type descriptor struct {
 	allowsMetaForwarding bool
 	requiresClusterID    bool
 	isMutation           bool
+	isIdempotentMutation bool
 	isMaintenance        bool
 	isLongPoll           bool
 	// isForVolume is set if the request is a VolumeRequest.
@@ -56,6 +57,16 @@ func (m *Method[Request, Response]) AsMutation() *Method[Request, Response] {
 	mutation.isMutation = true
 	return &mutation
 }
+
+// AsIdempotentMutation is AsMutation for a change of which several copies may apply. Its requests have no mutation ID.
+func (m *Method[Request, Response]) AsIdempotentMutation() *Method[Request, Response] {
+	mutation := *m
+	mutation.isIdempotentMutation = true
+	return &mutation
+}
+
+// IsIdempotentMutation reports whether the method is the result of AsIdempotentMutation.
+func (m *Method[Request, Response]) IsIdempotentMutation() bool { return m.isIdempotentMutation }
 
 // IsMutation reports whether the method is the result of AsMutation.
 func (m *Method[Request, Response]) IsMutation() bool { return m.isMutation }

@@ -11,6 +11,6 @@ var (
 	EnrolDevice           = rpc.NewMethod[EnrolDeviceRequest, Empty](174, "EnrolDevice", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 	GetPerson             = rpc.NewMethod[GetPersonRequest, Person](175, "GetPerson", rpc.RoleMeta, rpc.RoleClient)
 	ListMissingGrants     = rpc.NewMethod[ListMissingGrantsRequest, ListMissingGrantsResponse](176, "ListMissingGrants", rpc.RoleMeta, rpc.RoleClient)
-	AddGrants             = rpc.NewMethod[AddGrantsRequest, Empty](177, "AddGrants", rpc.RoleMeta, rpc.RoleClient)
+	AddGrants             = rpc.NewMethod[AddGrantsRequest, Empty](177, "AddGrants", rpc.RoleMeta, rpc.RoleClient).AsIdempotentMutation()
 	SetCreatorGrant       = rpc.NewMethod[SetCreatorGrantRequest, Empty](178, "SetCreatorGrant", rpc.RoleMeta, rpc.RoleClient).AsMutation()
 )

@@ -9,8 +9,8 @@ import (
 // The methods on a volume's trash, which its shard serves. A link with a trash ID restores a record.
 var (
 	ListTrash      = rpc.NewMethod[ListTrashRequest, ListTrashResponse](72, "ListTrash", rpc.RoleMeta, rpc.RoleClient)
-	PurgeTrash     = rpc.NewMethod[PurgeTrashRequest, PurgeTrashResponse](73, "PurgeTrash", rpc.RoleMeta, rpc.RoleClient)
-	SetTrashPolicy = rpc.NewMethod[SetTrashPolicyRequest, Empty](74, "SetTrashPolicy", rpc.RoleMeta, rpc.RoleClient)
+	PurgeTrash     = rpc.NewMethod[PurgeTrashRequest, PurgeTrashResponse](73, "PurgeTrash", rpc.RoleMeta, rpc.RoleClient).AsIdempotentMutation()
+	SetTrashPolicy = rpc.NewMethod[SetTrashPolicyRequest, Empty](74, "SetTrashPolicy", rpc.RoleMeta, rpc.RoleClient).AsIdempotentMutation()
 )
 
 // The trash methods between metadata servers. A namespace shard, a file's shard and the cluster group serve one each.

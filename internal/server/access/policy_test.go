@@ -298,6 +298,8 @@ type declaredMethod struct {
 	requestType  protoreflect.MessageType
 	responseType protoreflect.MessageType
 	isMutation   bool
+
+	isIdempotentMutation bool
 }
 
 // listMethods returns the methods that callerRole may call. It reads the source of package wire, so that
@@ -316,7 +318,7 @@ func listMethods(t testing.TB, callerRole rpc.Role) (methods []declaredMethod) {
 			id, idErr := strconv.ParseUint(match[3], 10, 16)
 			serverRole, roleErr := rpc.ParseRole(strings.ToLower(match[5]))
 			require.NoError(t, errors.Join(typeErr, responseErr, idErr, roleErr))
-			methods = append(methods, declaredMethod{uint16(id), match[4], serverRole, requestType, responseType, strings.Contains(match[0], ".AsMutation()")})
+			methods = append(methods, declaredMethod{uint16(id), match[4], serverRole, requestType, responseType, strings.Contains(match[0], ".AsMutation()"), strings.Contains(match[0], ".AsIdempotentMutation()")})
 		}
 	}
 	return methods
