@@ -65,8 +65,8 @@ func (v *Volume) Diff(ctx context.Context, later *Volume, root string, visit fun
 }
 
 // Restore copies the file or tree at sourcePath in snapshot to targetPath in v, with holes, modes, owners, times,
-// extended attributes and the hard links within the tree. It creates missing parents with mode 0755.
-// A ".." in targetPath cancels a missing name before it, which is not created.
+// extended attributes and the hard links within the tree. A missing parent gets the mode and owner that its path has
+// in snapshot, or mode 0755. A ".." in targetPath cancels a missing name before it, which is not created.
 //
 // Like Put, it replaces each file atomically. It removes no other name, and fails where only one side is a
 // directory. It skips files with equal contents, so a second call continues an interrupted one. It fails with

@@ -5,11 +5,12 @@ import (
 	"context"
 
 	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// HasEqualContents does not compare the entries of directories. It reads two files with equal block counts even if
-// their sizes differ, because servers would otherwise see whether the sizes are equal.
+// HasEqualContents does not compare the entries of directories. A file that it finds damaged equals none. It reads
+// two files with equal block counts even if their sizes differ, because servers would otherwise see whether the sizes are equal.
 func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
 	switch {
 	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || content.GetPaddedSize(first.Size) != content.GetPaddedSize(second.Size):
@@ -18,10 +19,23 @@ func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
 		return false, nil
 	case !first.Mode.IsRegular():
 		return first.Target == second.Target && first.Device == second.Device, nil
-	case first.sharesHistory(second) && first.Generation == second.Generation:
-		// Equal plaintext generations prove nothing, because servers cannot check that a commit only reseals.
+	case first.sharesBlocks(second):
 		return true, nil
 	}
+	isEqual, err := hasEqualVersions(ctx, first, second)
+	if errcode.IsDamage(err) {
+		return false, nil
+	}
+	return isEqual, err
+}
+
+// sharesBlocks reports whether n and other are one generation of a regular file. Equal plaintext generations prove
+// nothing, because servers cannot check that a commit only reseals.
+func (n *Node) sharesBlocks(other *Node) bool {
+	return n.Mode.IsRegular() && n.sharesHistory(other) && n.Generation == other.Generation
+}
+
+func hasEqualVersions(ctx context.Context, first, second *Node) (bool, error) {
 	var pins [2]content.Version
 	for index, side := range []*Node{first, second} {
 		pin, err := side.tree.OpenVersion(ctx, side.ID)

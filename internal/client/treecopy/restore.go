@@ -31,7 +31,8 @@ type Target struct {
 	Parent format.FileID
 	Name   string
 	Exists bool
-	Info   namespace.Info
+	// Info.StoredName, if set, is a spelling that Restore replaces by Name.
+	Info namespace.Info
 	// NoReplace makes Restore fail with Exists if the entry exists.
 	NoReplace bool
 	// ancestry leads from the root of the restore to Parent.
@@ -52,20 +53,21 @@ func Restore(ctx context.Context, volume *client.Volume, source *Node, target Ta
 	if target.Exists && target.NoReplace {
 		return &fs.PathError{Op: "restore", Path: path, Err: errcode.New(errcode.Exists, "the target exists now, and its replacement was not confirmed")}
 	}
-	r := &restorer{tree: volume.AllowReservedName(), foreignInodes: map[format.FileID]bool{}}
+	r := &restorer{tree: volume.AllowReservedName(), foreignInodes: map[format.FileID]bool{}, quota: newQuotaWaiter(target.Exists)}
 	for {
 		r.copies = map[format.FileID]*linkedCopy{}
+		r.noSpaceErr.Store(nil)
 		foreignCount := len(r.foreignInodes)
 		if err := r.restoreEntry(ctx, source, target, path); err != nil {
 			return err
 		}
 		if err := r.verifyCopies(ctx); err != nil {
 			return &fs.PathError{Op: "restore", Path: path, Err: err}
-		} else if len(r.foreignInodes) == foreignCount {
+		} else if hasFreedSpace := r.quota.endPass(); !hasFreedSpace && len(r.foreignInodes) == foreignCount {
 			break
 		}
 	}
-	if err := r.skippedSourceErr.Load(); err != nil {
+	if err := cmp.Or(r.noSpaceErr.Load(), r.skippedSourceErr.Load()); err != nil {
 		return err
 	}
 	return nil
@@ -79,6 +81,9 @@ type restorer struct {
 	foreignInodes map[format.FileID]bool
 	// skippedSourceErr names the first source whose contents are lost or whose name collides. It must not keep the others from being restored.
 	skippedSourceErr atomic.Pointer[fs.PathError]
+	quota            *quotaWaiter
+	// noSpaceErr names the first file of this pass that did not fit.
+	noSpaceErr atomic.Pointer[fs.PathError]
 }
 
 // linkedCopy is the inode that gets the names of a source with several links.
@@ -110,12 +115,21 @@ func (r *restorer) verifyCopies(ctx context.Context) error {
 }
 
 func (r *restorer) restoreEntry(ctx context.Context, source *Node, target Target, path string) error {
-	if err := source.CheckContents(); err != nil {
-		err = fmt.Errorf("skipped, like every other file that fsck names as incomplete in the source: %w", err)
+	id, err := r.restoreInode(ctx, source, target)
+	if damage, isDamage := errors.AsType[sourceDamageError](err); isDamage {
+		err = fmt.Errorf("skipped, like every other file that fsck names in the source: %w", damage.error)
 		r.skippedSourceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: path, Err: err})
 		return nil
 	}
-	id, err := r.restoreInode(ctx, source, target)
+	if errors.Is(err, errcode.NoSpace) && r.quota.hasTarget && !source.Mode.IsDir() {
+		r.noSpaceErr.CompareAndSwap(nil, &fs.PathError{Op: "restore", Path: path, Err: err})
+		return nil
+	}
+	if err == nil && id == target.Info.ID && target.Info.StoredName != "" {
+		err = r.tree.ChangeWithin(ctx, target.listEntries(id), func(conditional *client.Volume) error {
+			return conditional.Rename(ctx, target.Parent, target.Info.StoredName, target.Parent, target.Name, namespace.RenameNoReplace)
+		})
+	}
 	if err == nil && source.Mode.IsDir() {
 		if err := r.restoreChildren(ctx, source, id, target.listEntries(id), path); err != nil {
 			return err
@@ -142,7 +156,7 @@ func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory 
 			return nil
 		}
 		restoreChild := func() error {
-			info, err := r.tree.Lookup(ctx, directory, name)
+			info, err := r.lookUpEntry(ctx, directory, name)
 			if err != nil && !errors.Is(err, errcode.NotFound) {
 				return err
 			}
@@ -155,6 +169,18 @@ func (r *restorer) restoreChildren(ctx context.Context, source *Node, directory 
 		return ctx.Err()
 	})
 	return cmp.Or(tasks.Wait(), err)
+}
+
+// lookUpEntry is Lookup with StoredName.
+func (r *restorer) lookUpEntry(ctx context.Context, directory format.FileID, name string) (namespace.Info, error) {
+	if r.tree.GetNameFolding() == naming.Exact {
+		return r.tree.Lookup(ctx, directory, name)
+	}
+	infos, err := r.tree.ResolveFrom(ctx, directory, []string{name})
+	if err != nil {
+		return namespace.Info{}, err
+	}
+	return infos[0], nil
 }
 
 func (r *restorer) findCollisions(ctx context.Context, directory *Node) (naming.Collisions, error) {
@@ -171,6 +197,9 @@ func (r *restorer) findCollisions(ctx context.Context, directory *Node) (naming.
 
 // restoreInode returns the inode that target has afterwards. It leaves a directory's entries and attributes alone.
 func (r *restorer) restoreInode(ctx context.Context, source *Node, target Target) (format.FileID, error) {
+	if err := source.CheckContents(); err != nil {
+		return format.FileID{}, sourceDamageError{err}
+	}
 	switch {
 	case target.Exists && source.Mode.IsDir() != target.Info.Mode.IsDir():
 		return format.FileID{}, errcode.New(errcode.Exists, "mode is %v, but %v in the source; move it away first", target.Info.Mode, source.Mode)
@@ -195,7 +224,9 @@ func (r *restorer) restoreInode(ctx context.Context, source *Node, target Target
 		return copied.id, linkCopy(ctx, r.tree, copied.id, target)
 	}
 	copied, err := r.restoreFile(ctx, source, target)
-	copied.nameCount, r.copies[source.ID] = 1, &copied
+	if err == nil {
+		copied.nameCount, r.copies[source.ID] = 1, &copied
+	}
 	return copied.id, err
 }
 
@@ -216,8 +247,14 @@ func (r *restorer) restoreFile(ctx context.Context, source *Node, target Target)
 	isExclusive := existing.ID == source.ID || existing.LinkCount <= 1
 	if target.Exists && (isExclusive || source.LinkCount > 1 && !r.foreignInodes[existing.ID]) {
 		// An unreadable target differs. If the source is the unreadable one, the copy fails too.
-		switch isEqual, err := HasEqualContents(ctx, source, &Node{VolumeSource{r.tree}, existing}); {
-		case errcode.IsDamage(err) || errors.Is(err, errcode.Unavailable):
+		node := &Node{VolumeSource{r.tree}, existing}
+		if source.sharesBlocks(node) { // The comparison reads nothing.
+			if err := source.checkReadable(ctx); err != nil {
+				return linkedCopy{}, err
+			}
+		}
+		switch isEqual, err := HasEqualContents(ctx, source, node); {
+		case errors.Is(err, errcode.Unavailable):
 		case err != nil:
 			return linkedCopy{}, err
 		case isEqual && isExclusive:
@@ -226,18 +263,20 @@ func (r *restorer) restoreFile(ctx context.Context, source *Node, target Target)
 			return linkedCopy{id: existing.ID, unverifiedSource: source}, nil
 		}
 	}
-	id, err := r.copyFile(ctx, source, target)
-	return linkedCopy{id: id}, err
+	var copied linkedCopy
+	err := r.quota.runCopy(ctx, source, target, func() (err error) {
+		copied.id, err = r.copyFile(ctx, source, target)
+		return err
+	})
+	return copied, err
 }
 
 func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (id format.FileID, err error) {
-	description, isSmall := source.describeCopy(), source.Size < smallFileSize && (!source.Mode.IsRegular() || source.StoredBlockCount == source.BlockCount)
+	description, isSmall := source.describeCopy(), source.isSmall()
 	if source.Mode.IsRegular() && isSmall {
-		buffer := make([]byte, content.GetPaddedSize(source.Size))
-		if _, err := source.tree.ReadAt(ctx, source.ID, buffer, 0); err != nil {
+		if description.Data, err = source.readSmallFile(ctx); err != nil {
 			return id, err
 		}
-		description.Data = buffer[:source.Size]
 	}
 	info, handle, err := r.tree.CreateUnlinked(ctx, description)
 	if err != nil {
@@ -261,38 +300,16 @@ func (r *restorer) copyFile(ctx context.Context, source *Node, target Target) (i
 
 // copyContents writes the blocks before the edge block in parallel, as interior writes, and then the edge block.
 func copyContents(ctx context.Context, tree *client.Volume, source *Node, id format.FileID) error {
-	pin, err := source.tree.OpenVersion(ctx, source.ID)
+	if err := tree.Truncate(ctx, id, source.getEdgeOffset()); err != nil {
+		return err
+	}
+	edgeData, err := source.readChunks(ctx, func(ctx context.Context, chunk []byte, offset int64) error {
+		return tree.WriteAt(ctx, id, chunk, offset)
+	})
 	if err != nil {
 		return err
 	}
-	defer pin.Close()
-	end := content.GetPaddedSize(source.Size) - format.BlockSize
-	writers, writersContext := errgroup.WithContext(ctx)
-	writers.SetLimit(content.TransferConcurrency)
-	err = tree.Truncate(ctx, id, end)
-	for offset, dataEnd := int64(0), int64(0); offset < end && err == nil && writersContext.Err() == nil; {
-		if offset == dataEnd {
-			offset, dataEnd, err = content.FindData(ctx, pin, offset)
-			continue
-		}
-		start, size := offset, min(end-offset, dataEnd-offset, content.ChunkSize-offset%content.ChunkSize)
-		writers.Go(func() error {
-			chunk := make([]byte, size)
-			if _, err := pin.ReadAt(writersContext, chunk, start); err != nil {
-				return err
-			}
-			return tree.WriteAt(writersContext, id, chunk, start)
-		})
-		offset += size
-	}
-	if err := cmp.Or(writers.Wait(), err, ctx.Err()); err != nil {
-		return err
-	}
-	edgeBlock := make([]byte, min(format.BlockSize, format.MaxFileSize-end))
-	if _, err := pin.ReadAt(ctx, edgeBlock, end); err != nil {
-		return err
-	}
-	return tree.Commit(ctx, id, content.NewFinalWrite(edgeBlock[:source.Size-end], end))
+	return tree.Commit(ctx, id, content.NewFinalWrite(edgeData, source.getEdgeOffset()))
 }
 
 // restoreAttributesAt is restoreAttributes for the inode at target, as long as it is there.

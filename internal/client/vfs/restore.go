@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/treecopy"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 )
@@ -27,7 +28,10 @@ func (v *Volume) restore(ctx context.Context, snapshot *Volume, sourcePath, targ
 	if err != nil {
 		return err
 	}
-	entry := treecopy.Target{Parent: target.parent, Name: target.name, Exists: target.exists, Info: target.info, NoReplace: noReplace}
+	entry := treecopy.Target{Parent: target.parent, Name: target.getStoredName(), Exists: target.exists, Info: target.info, NoReplace: noReplace}
+	if entry.Info.StoredName = ""; source.name == target.name && source.getStoredName() != entry.Name {
+		entry.Info.StoredName, entry.Name = entry.Name, source.getStoredName()
+	}
 	err = treecopy.Restore(ctx, v.tree, snapshot.newNode(source), entry, targetPath)
 	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath {
 		err = failure.Err
@@ -50,7 +54,7 @@ func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePat
 	}
 	if target, err = v.resolve(ctx, directPath, keepSymlink); errors.Is(err, errcode.NotFound) {
 		if err = (location{requiresDirectory: strings.HasSuffix(directPath, "/")}).checkVacant(source.info.Mode); err == nil {
-			err = v.createParents(ctx, directPath)
+			err = v.createParents(ctx, snapshot, directPath)
 		}
 		if err == nil {
 			target, err = v.resolve(ctx, directPath, keepSymlink)
@@ -62,12 +66,32 @@ func (v *Volume) prepareRestore(ctx context.Context, snapshot *Volume, sourcePat
 	return source, target, err
 }
 
-func (v *Volume) createParents(ctx context.Context, path string) error {
+// createParents gives each missing parent of path the mode and owner of the directory with its path in snapshot, or 0755.
+func (v *Volume) createParents(ctx context.Context, snapshot *Volume, path string) error {
 	names := splitPath(path)
-	if len(names) < 2 {
-		return nil
+	for count := 1; count < len(names); count++ {
+		parentPath := "/" + strings.Join(names[:count], "/")
+		parent, err := v.resolve(ctx, parentPath, keepSymlink)
+		if err != nil {
+			return err
+		} else if parent.exists {
+			continue
+		}
+		switch original, err := snapshot.resolve(ctx, parentPath, followSymlink); {
+		case ignoreMissing(err) != nil && !errors.Is(err, errcode.NotDirectory):
+			return err
+		case err == nil && original.exists && original.info.Mode.IsDir():
+			inode := namespace.NewInode{Mode: original.info.Mode, UID: original.info.UID, GID: original.info.GID}
+			if _, err := v.tree.Create(ctx, parent.parent, parent.name, inode); err != nil && !errors.Is(err, errcode.Exists) {
+				return err
+			}
+		default:
+			if err := v.MkdirAll(ctx, parentPath, 0o755); err != nil {
+				return err
+			}
+		}
 	}
-	return v.MkdirAll(ctx, "/"+strings.Join(names[:len(names)-1], "/"), 0o755)
+	return nil
 }
 
 // collapseMissingNames applies each "." and ".." of path that follows a missing name. Creating the parents of the

@@ -143,3 +143,17 @@ func TestIgnoringCaseNeedsFeatureLevel3(t *testing.T) {
 		require.ErrorIs(t, administrator.Client.CreateVolume(t.Context(), "second", naming.Unicode15), errcode.UnsupportedVersion)
 	})
 }
+
+func TestRestoreBringsBackSpelling(t *testing.T) {
+	runIgnoringCase(t, func(t *testing.T, _ *simcluster.Cluster, volume *vfs.Volume) {
+		ctx := t.Context()
+		require.NoError(t, volume.Mkdir(ctx, "/Matter", 0o755))
+		require.NoError(t, volume.WriteFile(ctx, "/Matter/Report", nil, 0o644))
+		snapshot := createSnapshot(t, volume)
+		require.NoError(t, volume.Rename(ctx, "/Matter/Report", "/Matter/REPORT"))
+		require.NoError(t, volume.Rename(ctx, "/Matter", "/MATTER"))
+		require.NoError(t, volume.Restore(ctx, snapshot, "/matter", "/matter"))
+		requireNames(t, volume, "/", "Matter")
+		requireNames(t, volume, "/Matter", "Report")
+	})
+}
