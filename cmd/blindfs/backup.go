@@ -157,8 +157,9 @@ func newBackupRestoreCommand(app *application) *cobra.Command {
 		Use:   "restore [--abandon] FILE",
 		Short: "Create a volume from a backup, in a cluster that has never held it",
 		Long: `Restore reads a backup from FILE, or from standard input for -. The volume appears once it is complete.
-After a failure, the same command resumes. A cluster accepts only one backup of a volume, so a regular
-file is verified before anything is stored. Members have no access until 'backup confirm'.
+After a failure, the same backup resumes, as does any other of the same snapshot. A cluster accepts only
+one snapshot of a volume, so a regular file is verified before anything is stored, and a pipe from
+'backup create' needs --snapshot to be repeatable. Members have no access until 'backup confirm'.
 
 A backup of people enrols the names that are unused, and disables the devices that were disabled.`,
 		Example: "  blindfs backup restore legal.backup",
@@ -194,7 +195,7 @@ A backup of people enrols the names that are unused, and disables the devices th
 		}),
 	}
 	addConfirmationFlag(command)
-	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE has stored; the cluster then refuses that volume for good")
+	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE's volume has stored; the cluster then refuses that volume for good")
 	return command
 }
 

@@ -3,7 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 
@@ -67,7 +70,7 @@ func newExporter(ctx context.Context, c *client.Client, source Source) (*exporte
 	if err != nil {
 		return nil, err
 	}
-	header := &wire.BackupHeader{Id: &wire.RestoreID{Volume: volume.Id, Backup: rand.Uint64() | 1}, VolumeName: source.VolumeName}
+	header := &wire.BackupHeader{Id: &wire.RestoreID{Volume: volume.Id}, VolumeName: source.VolumeName}
 	b := &exporter{client: c, name: source.VolumeName, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()), header: header}
 	if source.SnapshotName == "" {
 		header.Snapshot, err = b.createTemporarySnapshot(ctx)
@@ -83,8 +86,14 @@ func newExporter(ctx context.Context, c *client.Client, source Source) (*exporte
 	if header.Base.GetId() >= header.Snapshot.Id {
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot %q is not older than snapshot %q", source.BaseName, source.SnapshotName)
 	}
-	header.Version, header.StartTimeNs = getVersion(header), header.Snapshot.TimeNs
+	header.Id.Backup, header.Version, header.StartTimeNs = deriveBackupID(header.Snapshot), getVersion(header), header.Snapshot.TimeNs
 	return b, nil
+}
+
+// deriveBackupID is equal for all backups of one snapshot, so that any of them resumes the restore of another.
+func deriveBackupID(snapshot *wire.SnapshotInfo) uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d", snapshot.Id, snapshot.Token, snapshot.TimeNs))
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 func (b *exporter) createTemporarySnapshot(ctx context.Context) (_ *wire.SnapshotInfo, err error) {

@@ -89,7 +89,7 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	return summary, err
 }
 
-// Abandon deletes what an unfinished restore of a backup has stored. It reads only the header.
+// Abandon deletes what an unfinished restore of a backup's volume has stored, from whichever backup. It reads only the header.
 func Abandon(ctx context.Context, c *client.Client, input io.Reader) error {
 	stream, err := newStreamReader(input)
 	if err == nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -45,6 +46,30 @@ type streamWriter struct {
 type streamPosition struct {
 	checksum uint32
 	summary  Summary
+	// lastFile and lastState are from the last record that has blocks of a file.
+	lastFile  []byte
+	lastState *wire.FileState
+}
+
+// unifyState gives record the state of the earlier records of its file, and reports whether both describe the same contents.
+// Each site counts its own generations, so the states differ in a backup that was resumed on the other site.
+func (p *streamPosition) unifyState(record *wire.BackupRecord) bool {
+	var file []byte
+	var state **wire.FileState
+	if window := record.GetWindow(); window != nil {
+		file, state = window.File, &window.State
+	} else if unchanged := record.GetUnchanged(); unchanged != nil {
+		file, state = unchanged.File, &unchanged.State
+	} else {
+		return true
+	}
+	if !bytes.Equal(file, p.lastFile) {
+		p.lastFile, p.lastState = file, *state
+	} else if (*state).GetBlockCount() != p.lastState.GetBlockCount() || !bytes.Equal((*state).GetEdgeWriteId(), p.lastState.GetEdgeWriteId()) {
+		return false
+	}
+	*state = p.lastState
+	return true
 }
 
 // newStreamWriter writes through the header.
@@ -55,6 +80,9 @@ func newStreamWriter(output io.Writer, header *wire.BackupHeader) (*streamWriter
 }
 
 func (w *streamWriter) writeRecord(record *wire.BackupRecord) error {
+	if !w.unifyState(record) {
+		return errcode.New(errcode.Conflict, "file %x has other contents than in the earlier part of the backup; delete that part, and start again", w.lastFile)
+	}
 	size := record.SizeVT()
 	if size > maxRecordSize {
 		return errcode.New(errcode.TooLarge, "backup record has %d bytes, limit %d", size, maxRecordSize)
@@ -148,7 +176,7 @@ func (r *streamReader) readRecord() (*wire.BackupRecord, error) {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is damaged", start)
 	}
 	isMisplaced := r.header != nil && record.GetTrailer() == nil && r.header.HasPeople != (record.GetPeople() != nil)
-	if isMisplaced || !isWellFormed(record, r.header.GetBase() != nil) {
+	if isMisplaced || !isWellFormed(record, r.header.GetBase() != nil) || !r.unifyState(record) {
 		return nil, errcode.New(errcode.Corrupt, "the record at byte %d of the backup is malformed", start)
 	}
 	r.summary.addRecord(record)

@@ -1053,8 +1053,10 @@ type RestoreRequest struct {
 	FirstSession uint64 `protobuf:"varint,91,opt,name=first_session,json=firstSession,proto3" json:"first_session,omitempty"`
 	// With confirm, from feature level 2 on: the client then ends a private epoch, or reports who must.
 	HandlesPrivateEpoch bool `protobuf:"varint,92,opt,name=handles_private_epoch,json=handlesPrivateEpoch,proto3" json:"handles_private_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set by the server with publish, from feature level 4 on: the volume gets the schedule for new volumes.
+	InheritsSchedule bool `protobuf:"varint,170,opt,name=inherits_schedule,json=inheritsSchedule,proto3" json:"inherits_schedule,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -1164,6 +1166,13 @@ func (x *RestoreRequest) GetHandlesPrivateEpoch() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetInheritsSchedule() bool {
+	if x != nil {
+		return x.InheritsSchedule
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1237,7 +1246,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\x95\x03\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xc3\x03\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
@@ -1250,7 +1259,8 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"retire_key\x18Z \x01(\bR\tretireKey\x12#\n" +
 	"\rfirst_session\x18[ \x01(\x04R\ffirstSession\x122\n" +
-	"\x15handles_private_epoch\x18\\ \x01(\bR\x13handlesPrivateEpochB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x15handles_private_epoch\x18\\ \x01(\bR\x13handlesPrivateEpoch\x12,\n" +
+	"\x11inherits_schedule\x18\xaa\x01 \x01(\bR\x10inheritsScheduleB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -46,6 +47,16 @@ func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation,
 	stagesLevel3 := slices.ContainsFunc(staged, device.needsFeatureLevel3) || chain.HasNameFolding(request.Stage.GetVolume().GetKeyring())
 	if published := request.Publish.GetVolume(); stagesLevel3 || chain.IsGroupName(published.GetName()) || len(published.GetDeniedNames()) > 0 {
 		if err := s.requireLevelEverywhere(ctx); err != nil {
+			return nil, err
+		}
+	}
+	request.InheritsSchedule = request.Publish != nil && s.features.RequireLevel(ctx, format.FeatureLevel4) == nil
+	if request.Abandon && request.Id != nil { // The backup with which the restore began may be gone.
+		err := s.group.Read(ctx, func(reader kv.Reader) error {
+			request.Id.Backup = cmp.Or(getRestoredBackup(reader, request.Id.Volume), request.Id.Backup)
+			return nil
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -118,6 +129,9 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 			if request.RetireKey {
 				retireEpochs(tx, id.Volume, allEpochs)
 			}
+			if request.InheritsSchedule {
+				inheritDefaultSchedule(audited, request.Publish.Volume)
+			}
 		}
 	case request.Abandon:
 		retireVolumeID(tx, id.Volume)
@@ -135,7 +149,7 @@ func beginRestore(tx kv.Writer, id *wire.RestoreID, name string) error {
 		// Storage servers may still delete its blocks, whose write IDs the backup shares.
 		return errcode.New(errcode.Exists, "volume %q was deleted from this cluster, which never reuses its ID; restore it into another cluster", name)
 	case getRestoredBackup(tx, id.Volume) != 0:
-		return errcode.New(errcode.Exists, "the restore of another backup of volume %q is unfinished", name)
+		return errcode.New(errcode.Exists, "the restore of another backup of volume %q is unfinished; resume it with a backup of the same snapshot, or free its space with --abandon", name)
 	}
 	tx.Set(encodeIDKey(prefixRestore, id.Volume), binary.BigEndian.AppendUint64(nil, id.Backup))
 	return nil
