@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"time"
 
@@ -206,11 +207,12 @@ func newTrashPolicyCommand(app *application) *cobra.Command {
 	var maxSize sizeFlag
 	var asJSON bool
 	command := app.addTrashRun(&cobra.Command{
-		Use:   "policy [--retention DURATION] [--max-entries COUNT] [--max-size SIZE] [--volume V] [--json]",
+		Use:   "policy [--retention DURATION] [--max-entries COUNT] [--max-size SIZE] [--volume V] [--yes] [--json]",
 		Short: "Print the size and the limits of the trash, or change the limits",
 		Long: `A new policy also applies to the entries that exist, so --retention 0 erases them and disables the trash.
-Only the volume's administrators can change it.`,
-		Example: "  blindfs trash policy --retention 720h --volume legal\n  blindfs trash policy --retention 0 --volume builds",
+A policy that erases entries needs --yes or a confirmation on a terminal. Only the volume's
+administrators can change it.`,
+		Example: "  blindfs trash policy --retention 720h --volume legal\n  blindfs trash policy --retention 0 --volume builds --yes",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, volume trashVolume, _ []string) error {
 		applyFlags := func(policy *vfs.TrashPolicy) {
@@ -227,6 +229,9 @@ Only the volume's administrators can change it.`,
 		status, err := volume.GetTrashStatus(command.Context())
 		policy := status.TrashPolicy
 		if applyFlags(&policy); err == nil && policy != status.TrashPolicy {
+			if err := confirmTrashPolicy(command, volume, status, policy); err != nil {
+				return err
+			}
 			if err = volume.UpdateTrashPolicy(command.Context(), applyFlags); err == nil {
 				status, err = volume.GetTrashStatus(command.Context())
 			}
@@ -244,6 +249,25 @@ Only the volume's administrators can change it.`,
 	command.Flags().DurationVar(&retention, "retention", 0, "keep entries for this `duration`, such as 168h")
 	command.Flags().Uint64Var(&maxEntryCount, "max-entries", 0, "keep at most this `count` of entries")
 	command.Flags().Var(&maxSize, "max-size", "keep at most this much data")
+	command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
+}
+
+// confirmTrashPolicy is confirmDestruction if policy lowers a limit below what the trash has now.
+func confirmTrashPolicy(command *cobra.Command, volume trashVolume, status vfs.TrashStatus, policy vfs.TrashPolicy) error {
+	erasesEntries := policy.MaxEntryCount < min(status.MaxEntryCount, status.EntryCount) || policy.MaxBytes < min(status.MaxBytes, status.StoredBytes)
+	if !erasesEntries && policy.Retention >= 0 && policy.Retention < status.Retention {
+		entries, err := volume.ListTrash(command.Context())
+		if err != nil {
+			return err
+		}
+		erasesEntries = slices.ContainsFunc(entries, func(entry vfs.TrashEntry) bool {
+			return policy.Retention == 0 || time.Since(entry.Time) >= policy.Retention
+		})
+	}
+	if !erasesEntries {
+		return nil
+	}
+	return confirmDestruction(command, fmt.Sprintf("erasing the entries beyond the new limits from the trash of volume %q", volume.name), volume.name)
 }

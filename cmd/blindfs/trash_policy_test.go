@@ -34,3 +34,24 @@ func TestConcurrentTrashPolicyCommandsKeepBothLimits(t *testing.T) {
 		}
 	})
 }
+
+func TestTrashPolicyThatErasesEntriesNeedsConfirmation(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *simcluster.Cluster) {
+		host := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		for _, line := range []string{"mkdir /first", "mkdir /second", "rm -r /first /second", "trash policy --retention 1h --max-entries 2"} {
+			_, err := host.runCommand(t.Context(), line)
+			require.NoError(t, err, line)
+		}
+		time.Sleep(2 * time.Second)
+		for _, flag := range []string{"--retention 0", "--retention 1s", "--max-entries 1"} {
+			_, err := host.runCommand(t.Context(), "trash policy "+flag)
+			require.ErrorContains(t, err, "--yes", flag)
+		}
+		output, err := host.runCommand(t.Context(), "trash policy")
+		require.NoError(t, err)
+		require.Contains(t, output, "retention 1h0m0s, 2 of at most 2 entries")
+		_, err = host.runCommand(t.Context(), "trash policy --retention 0 --yes")
+		require.NoError(t, err)
+	})
+}
