@@ -16,7 +16,7 @@ func HasEqualContents(ctx context.Context, first, second *Node) (bool, error) {
 	case first == nil || second == nil || first.Mode.Type() != second.Mode.Type() || content.GetPaddedSize(first.Size) != content.GetPaddedSize(second.Size):
 		return false, nil
 	case first.CheckContents() != nil || second.CheckContents() != nil:
-		return false, nil
+		return false, nil //nolint:nilerr // Lost contents equal none.
 	case !first.Mode.IsRegular():
 		return first.Target == second.Target && first.Device == second.Device, nil
 	case first.sharesBlocks(second):
