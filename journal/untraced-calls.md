@@ -25,7 +25,7 @@ never buffered. A read is traced only if `HasForeignChange` is true, and gets `E
 The probe now measures with and without `O_DIRECT`. Where the offset is not advanced, a short count ends the untraced calls of the handle, because the next request may be its continuation.
 
 A request is traced only if the call's descriptor has the file's inode number and its range matches. For an append only the size can be compared, and for a copy only the first offset.
-So an `io_uring` write that starts while its thread returns from an append to the same file, with a fitting size, is still taken for that append. That was not provoked.
+An append with `RWF_APPEND` must also be [at the kernel's size](bugs/ring5-lock-renews-read-in-progress.md).
 
 ## Calls of several requests
 
@@ -65,7 +65,7 @@ A vectored append below 992 KiB per request is not refused, because that limit w
 
 - A handle first took the probe's result at its open. A file that was opened in the first moments of a mount then counted as being on a defective kernel. Requests now wait for the probe.
 - Only an open renewed a handle, so a program that opened, locked and wrote got `ESTALE` in a chaos run. A lock now does too. If the file has had a foreign change, it first resets
-  the kernel's size under the inode's lock, which waits for every append at an older size. A large read that spans the lock can mix two versions.
+  the kernel's size under the inode's lock, which waits for every append at an older size. A large read that spans the lock [is not renewed](bugs/ring5-lock-renews-read-in-progress.md).
 - `ESTALE` for a lookup that finds the source's inode under the target seemed safe, but the kernel retries once, and two mounts that exchanged the same names lost both races. The retry now gets an alias if the source still exists.
 - A test waited 120 s for a mount to stop. It had stopped the mount during its start, when one of its threads awaits its own reply to a probe, and so cannot stop.
 - `kernel_shrink_linux.go` was expected to go too. It also guards zeros of a single client's mapping, and stays.

@@ -12,7 +12,7 @@ Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk`, because any other serv
 | Keep a dirty page, and commit before the reply to its writeback | `syncfs` does not wait for that reply. With a dirty mapping and a stopped mount, it returned 0 after 0.7 ms, and a kill lost the store. |
 | Make that wait happen in another way (read in the kernel's patches) | FUSE sets `SB_I_NO_DATA_INTEGRITY`, for which `sync_inodes_sb` only wakes the flusher. The flag exists so that no server can delay `sync`. |
 | Keep an inode dirty, for a `SETATTR` from `write_inode` (reasoned) | It needs the writeback cache, with which the kernel ignores the sizes that the mount reports. `sync` would not wait for it either. |
-| Mount as `fuseblk` (reasoned) | It needs `CAP_SYS_ADMIN` and a block device, and the unit has neither. |
+| Mount as `fuseblk` | On Linux 7.3, a minimal server of root on a loop device got `FUSE_SYNCFS`, and `sync -f` waited 0.5 s for its reply. As `fuse` it got none. It was not built into the mount: it needs `CAP_SYS_ADMIN` and a block device, which the unit lacks, and the machine's `sync` would wait for an unreachable cluster. |
 | `FUSE_HAS_SYNCFS` of protocol 7.47 (read in its patch) | It is the fix for root's mounts on later kernels, but needs `CAP_SYS_ADMIN` too. The kernel above does not offer it, and sent no `FUSE_SYNCFS` to a minimal server of root that set the flag anyway. |
 
-**Test.** `testSyncfsCommitsBufferedWrites` is expected to fail.
+**Test.** `TestEndOfMount/Syncfs` is expected to fail.

@@ -130,7 +130,9 @@ func (f *file) callCommit(ctx context.Context, request *wire.CommitRequest) (*wi
 	}
 	request.OwnLeases = change.OwnLeases
 	reply, err := f.transferCommit(ctx, request)
-	if reply.GetStatus() == wire.CommitResponse_COMMITTED {
+	if err == nil && reply.GetStatus() == wire.CommitResponse_CONFLICT {
+		change.RecordRefusal(object)
+	} else if reply.GetStatus() == wire.CommitResponse_COMMITTED {
 		if state, err := f.decodeState(ctx, reply.State); err == nil {
 			committed = &blockMap{state: state}
 			for _, e := range request.Extents {

@@ -85,7 +85,9 @@ func (e *entry) hasChildren() bool {
 }
 
 // acceptsFacts is false for a lease that only its pins keep.
-func (e *entry) acceptsFacts() bool { return e.pin == nil || !e.pin.isEnding }
+func (e *entry) acceptsFacts() bool {
+	return e.pin == nil || !e.pin.isEnding && !e.pin.hasRefusedChange
+}
 
 // Cache belongs to one volume. It is safe for concurrent use, and holds no fact until Enable.
 type Cache struct {

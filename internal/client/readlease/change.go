@@ -1,6 +1,10 @@
 package readlease
 
-import "github.com/blindfs/blindfs/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+)
 
 // Change is one request by which this client changes objects. The caller invalidates every fact that the request can
 // affect, sends it with OwnLeases, confirms what the reply says, and calls End. Other facts stay usable throughout.
@@ -83,6 +87,17 @@ func (c *Change) addObject(object Object) *entry {
 func (c *Change) Confirm(object Object, version Version, facts ...Fact) {
 	if _, isAdded := c.results[object]; isAdded {
 		c.results[object] = &changeResult{version, facts}
+	}
+}
+
+// RecordRefusal records that the request has had a conflict, so that its operation continues or has no effect. A copy of it can
+// still apply as that operation, which is an own change to the holder of a pin. So End keeps a pinned lease, but without facts.
+func (c *Change) RecordRefusal(object Object) {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	if e, ok := c.cache.entries.Peek(object); ok && e.pin != nil && slices.Contains(c.OwnLeases.Tokens, e.token) {
+		c.cache.removeFacts(e)
+		e.pin.hasRefusedChange, c.results[object] = true, &changeResult{}
 	}
 }
 

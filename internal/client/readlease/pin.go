@@ -24,6 +24,8 @@ type pinState struct {
 	isRequired bool
 	// isEnding asks for the release of the pins. isLost is also set if the lease can have ended.
 	isEnding, isLost bool
+	// hasRefusedChange is set by Change.RecordRefusal. The lease then ends with its pins.
+	hasRefusedChange bool
 	// isRecalled is set once a change waits for that release.
 	isRecalled bool
 	// renewalTime is that of the last renewal that covers the lease while isEnding is set, or nil.
@@ -235,7 +237,7 @@ func (p *Pin) releaseLocked() {
 		case s.pinReleased <- struct{}{}:
 		default:
 		}
-	case state.isLost || !s.isEnabled:
+	case state.isLost || state.hasRefusedChange || !s.isEnabled:
 		s.releaseLease(p.object)
 	}
 }

@@ -122,6 +122,30 @@ func TestPinOutlastsIdleTimeAndOwnChanges(t *testing.T) {
 	})
 }
 
+// Both edits start from one version of the block, so the second commit has a conflict.
+func TestPinOutlastsConflictOfOwnChanges(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		id := f.createLeasedFile()
+		pin := f.pinFile(id)
+		var editors errgroup.Group
+		for offset := range 2 {
+			editors.Go(func() error {
+				return f.holder.EditBlocks(f.Context(), id, 0, 1, 0, func(_ uint64, block []byte) error { block[offset] = 'x'; return nil })
+			})
+		}
+		require.NoError(f, editors.Wait())
+		require.False(f, pin.GetStatus().IsEnding)
+		f.requireContents(id, "xxd")
+		result := f.startOverwrite(id)
+		time.Sleep(time.Second)
+		require.True(f, pin.GetStatus().IsEnding)
+		require.Empty(f, result)
+		pin.Release()
+		require.NoError(f, <-result)
+		f.requireContents(id, "new")
+	})
+}
+
 // Each client appends, and so commits the others' appends while it is the combiner.
 func TestPinsAndAppendsTakeTurns(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {

@@ -48,6 +48,8 @@
 //   - FUSE sends a large untraced write with RWF_APPEND, or one whose buffers touch over 256 pages, like several small
 //     calls. Its first request equals a whole call and must be committed, so beside another client's change it returns
 //     the count of a contiguous prefix.
+//   - An io_uring write with O_DIRECT at the kernel's size is appended if its thread sends it while it returns from a write
+//     of the same size with RWF_APPEND to the same file. The offsets differ only after another client's change.
 //   - During a truncate, sendfile by a process whose mappings the mount cannot read can return zeros past the new
 //     length in the next page too, as on ext4.
 //   - An untraced ftruncate to the kernel's outdated size, directly after fallocate or copy_file_range, gets ESTALE,

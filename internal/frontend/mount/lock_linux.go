@@ -255,6 +255,7 @@ func (f *fileSystem) synchronizeFile(file *node) { f.kernel.InodeNotify(file.nod
 // refreshLockedFile shows the previous holder's changes to existing mappings and to untraced calls. The kernel writes back
 // no store past its own size.
 func (f *fileSystem) refreshLockedFile(ctx context.Context, file *node, opened *openHandle, threadID uint32) error {
+	f.splitCalls.readParts.Remove(threadID) // The thread's last read has returned.
 	f.synchronizeFile(file)
 	var current content.Info
 	var fetch errgroup.Group // The two requests share one round trip.

@@ -64,6 +64,8 @@ type mappedPages struct {
 	// releaseFences, unless nil, must be called when the poisoning ends.
 	releaseFences func()
 	wasRead       bool
+	// hasLoadOnlyPages is set once a baseline has had the generation 0.
+	hasLoadOnlyPages atomic.Bool
 
 	mutex     sync.Mutex
 	baselines map[uint64]baseline
@@ -109,6 +111,9 @@ func (p *mappedPages) recordRead(offset uint64, requestSize int, data []byte, so
 		if !source.isSizeStale || index < source.kernelSize/format.BlockSize {
 			next.generation = source.generation
 		}
+		if next.generation == 0 {
+			p.hasLoadOnlyPages.Store(true)
+		}
 		p.setBaseline(index, contents, next)
 	}
 }
@@ -131,7 +136,7 @@ func (p *mappedPages) limitBaselines(maxCount int, dropPages func()) {
 }
 
 // mappingTable holds the mappedPages of the files that are open with O_RDWR, as a writable shared mapping needs
-// until it ends. Pages that were read earlier need no baseline, because each open empties the page cache.
+// until it ends. Pages that were read earlier need no baseline, because the first such open empties the page cache.
 type mappingTable struct {
 	copies *lru.Cache[baselineKey, *blockContents]
 
@@ -173,15 +178,22 @@ func (t *mappingTable) recordPageRead(id format.FileID) {
 	}
 }
 
-// addHandle precedes the reply to an open with O_RDWR.
-func (t *mappingTable) addHandle(opened *openHandle) {
+// hasUnstorablePages reports whether a store into some cached page of a file could not be committed.
+func (t *mappingTable) hasUnstorablePages(id format.FileID) bool {
+	pages := t.findPages(id)
+	return pages != nil && (pages.isPoisoned.Load() || pages.hasLoadOnlyPages.Load())
+}
+
+// addHandle precedes the reply to an open with O_RDWR. If isFirst is set, the cached pages have no baselines.
+func (t *mappingTable) addHandle(opened *openHandle) (isFirst bool) {
 	id := opened.fileID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.files[id] == nil {
+	if isFirst = t.files[id] == nil; isFirst {
 		t.files[id] = &mappedPages{copies: t.copies, handles: map[*openHandle]bool{}, baselines: map[uint64]baseline{}}
 	}
 	t.files[id].handles[opened] = false
+	return isFirst
 }
 
 // errPoisoned refuses a writable page or a writeback.

@@ -30,10 +30,12 @@ func (f *fileSystem) openFile(id format.FileID, generation uint64, hold *namespa
 		isReadWrite: isReadWrite, isAppender: isOpenForWriting(flags) && flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0,
 	}
 	opened.baseGeneration.Store(generation)
-	if isReadWrite {
-		f.cache.mappings.addHandle(opened)
+	var openFlags uint32 = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
+	// An eviction discards the data of direct I/O that has pinned the pages as its destination.
+	if lacksBaselines := isReadWrite && f.cache.mappings.addHandle(opened); !lacksBaselines && !f.cache.mappings.hasUnstorablePages(id) {
+		openFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	return fuse.OpenOut{Fh: f.handles.add(opened), OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES}
+	return fuse.OpenOut{Fh: f.handles.add(opened), OpenFlags: openFlags}
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.

@@ -43,6 +43,16 @@ func TestPageLeases(t *testing.T) {
 		skipUnlessMountsMayTrace(f.T)
 		require.Equal(f, "record?", f.readIntoEvictedMapping(startMount(f.T, cluster)))
 	})
+	f.runCase("UntracedReadIntoReopenedMapping", func(f *fixture) {
+		source := startUntracedMount(f.T, cluster)
+		// A late renewal of the lease also evicts the pages, so the test repeats.
+		waitUntil(f.T, "a read into a mapping outlasts an open", func() bool {
+			return f.readIntoMapping(source, func() {
+				require.NoError(f, f.openFile(f.onB("file"), os.O_RDONLY).Close()) // This commits the pinned page, which is dirty.
+				require.NoError(f, f.openFile(f.onB("file"), os.O_RDONLY).Close())
+			}) == "record!"
+		})
+	})
 	f.runCase("UntracedReadIntoMapping", func(f *fixture) {
 		contents := f.readIntoEvictedMapping(startUntracedMount(f.T, cluster))
 		require.Contains(f, []string{"record?", "......?"}, contents, "the kernel can fill an evicted page, which must not undo the write")
@@ -172,6 +182,11 @@ func (f *fixture) countLostBytesOfRead(sourcePath string) int {
 // readIntoEvictedMapping reads "record" into a mapping on mount B, and returns the mapped file. Mount A writes "?" after
 // the destination, between the kernel's pin of the page and the reply of sourceMount.
 func (f *fixture) readIntoEvictedMapping(sourceMount *mountProcess) string {
+	return f.readIntoMapping(sourceMount, func() { f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "?", 6) })
+}
+
+// readIntoMapping is readIntoEvictedMapping, but calls interfere instead of the write.
+func (f *fixture) readIntoMapping(sourceMount *mountProcess, interfere func()) string {
 	f.writeFile(f.onA("source"), "record")
 	source := f.openFile(filepath.Join(sourceMount.path, f.directory, "source"), os.O_RDONLY)
 	_, mapping := f.mapResidentOnB("......!")
@@ -182,7 +197,7 @@ func (f *fixture) readIntoEvictedMapping(sourceMount *mountProcess) string {
 			result <- err
 		}()
 		waitUntil(f.T, "the read is blocked", func() bool { return f.countThreadsInCall(unix.SYS_PREAD64) == 1 })
-		f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "?", 6)
+		interfere()
 	})
 	require.NoError(f, <-result)
 	loaded := string(mapping)
@@ -238,10 +253,10 @@ func testMappingOfStoppedMount(f *fixture, holder *mountProcess, data string) {
 func testStaleStoreWithoutCopy(f *fixture, holder *mountProcess) {
 	allowLoss(f.T, lostStores)
 	const size = 80 << 20
-	_, mapping := f.mapOnB(repeatByte('.', size), size)
+	file, mapping := f.mapOnB(repeatByte('.', size), size)
 	require.NoError(f, unix.Mlock(mapping[:1]))
 	loadPages := func() {
-		f.openFile(f.onB("file"), os.O_RDONLY) // This drops the pages of an earlier attempt.
+		require.NoError(f, unix.Flock(int(file.Fd()), unix.LOCK_UN)) // This drops the pages of an earlier attempt.
 		require.Equal(f, size, bytes.Count(mapping, []byte(".")))
 	}
 	f.changeWhileStopped(holder, mapping, loadPages, func() {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -70,11 +71,18 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 	if err != nil || byteCount == 0 { // The end of the file is right for any call.
 		return 0, err
 	}
-	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, baseGeneration, info)
+	callGeneration := baseGeneration
+	if previous != nil { // A lock between two requests of a call must not renew that call.
+		callGeneration = previous.baseGeneration
+	}
+	hasForeignChange, err := f.volume.HasForeignChange(ctx, opened.fileID, callGeneration, info)
 	if err == nil {
 		err = opened.checkRead(ctx, describeRead(opened, in), &f.ringOffsets, hasForeignChange)
 	}
 	if err != nil {
+		if errors.Is(err, errUntraced) { // io_uring continues a short read in a new call.
+			opened.baseGeneration.CompareAndSwap(baseGeneration, callGeneration)
+		}
 		return 0, err
 	}
 	end, generation := in.Offset+uint64(byteCount), info.GetPlaintextGeneration()
@@ -84,7 +92,7 @@ func (f *fileSystem) readDirect(ctx context.Context, in *fuse.ReadIn, buffer []b
 		}
 	}
 	if byteCount == len(buffer) && len(buffer) >= caller.MinSplitSize {
-		f.splitCalls.readParts.Add(in.Pid, &readPart{in.Fh, end, generation})
+		f.splitCalls.readParts.Add(in.Pid, &readPart{in.Fh, end, generation, baseGeneration})
 	}
 	return byteCount, nil
 }

@@ -226,6 +226,8 @@ func buildMountOptions(options Options) *fuse.MountOptions {
 		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// READDIRPLUS saves no request if its attributes expire on arrival.
 		DisableReadDirPlus: true,
+		// Leases keep the pages current. With this, a stat after each writeback would evict those that direct I/O has pinned.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 		// CAP_ASYNC_DIO must stay off: it would send the parts of a large append concurrently.
 		// So must CAP_ATOMIC_O_TRUNC, with which the kernel sets its size to 0 at some time after OPEN, without a request.
 		ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2,

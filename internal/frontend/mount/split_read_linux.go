@@ -18,7 +18,11 @@ import (
 const errEndOfCall = errnoError(syscall.EINTR)
 
 // readPart is a thread's last read request that its next one may continue.
-type readPart struct{ handleID, end, generation uint64 }
+type readPart struct {
+	handleID, end, generation uint64
+	// baseGeneration is that of the handle at the request.
+	baseGeneration uint64
+}
 
 // findPreviousRead returns the thread's readPart that ends where a request starts, or nil.
 func (c *splitCalls) findPreviousRead(in *fuse.ReadIn) *readPart {

@@ -117,7 +117,8 @@ func TestUntracedCallsWorkUntilForeignChange(t *testing.T) {
 			continue
 		}
 		for name, test := range map[string]func(*fixture){
-			"ReadDuringOverwrite":  func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read) },
+			"ReadDuringOverwrite":  func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read, false) },
+			"ReadDuringLock":       func(f *fixture) { testReadDuringOverwrite(f, pager, caller.read, true) },
 			"CallsAfterChange":     func(f *fixture) { testCallsAfterForeignChange(f, caller.read, caller.write) },
 			"LargeCalls":           func(f *fixture) { testLargeCallsAreWhole(f, caller.read, caller.write) },
 			"ConsecutiveWrites":    func(f *fixture) { testConsecutiveFullWrites(f, caller.write) },
@@ -288,13 +289,16 @@ func testUntracedAppendersOfOneMount(f *fixture) {
 	f.requireRecords([]int{recordCount, recordCount, recordCount})
 }
 
-func testReadDuringOverwrite(f *fixture, pager *mountProcess, read positionalCall) {
+func testReadDuringOverwrite(f *fixture, pager *mountProcess, read positionalCall, takesLock bool) {
 	other := f.openFile(f.onB("file"), os.O_WRONLY|os.O_CREATE)
 	require.NoError(f, other.Truncate(int64(getSplitCallSize())))
 	descriptor := int(f.openFile(f.onA("file"), os.O_RDONLY).Fd())
 	buffer, finish := f.startBlockedCall(pager, '.', func(buffer []byte) (int, error) { return read(descriptor, buffer, 0) })
 	waitUntil(f.T, "the first part has been read", func() bool { return buffer[0] == 0 })
 	f.writeAt(other, repeatByte('b', getSplitCallSize()), 0)
+	if takesLock {
+		require.NoError(f, unix.Flock(descriptor, unix.LOCK_SH))
+	}
 	byteCount, err := finish()
 	require.NoError(f, err)
 	require.Positive(f, byteCount)

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 func TestLockRenewsDescriptorAfterForeignChange(t *testing.T) {
 	t.Parallel()
 	runWithAndWithoutTracing(t, nil, map[string]func(*fixture){
+		"SequentialReads": testSequentialReadsUnderLocks,
 		"Flock": func(f *fixture) {
 			testCallsAfterLock(f, func(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX) })
 		},
@@ -44,4 +46,18 @@ func testCallsAfterLock(f *fixture, lockFile func(*os.File) error) {
 	f.writeAt(b, "d", 5) // This change follows the lock.
 	f.runAfterForeignChange(a, func() error { return writeWithFlags(a, "4", 0, unix.RWF_APPEND) })
 	f.requireContents("file", "bb23cd4")
+}
+
+// Each read starts where a later request of the previous one would.
+func testSequentialReadsUnderLocks(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	a, b := f.openOnBothMounts("file")
+	buffer := make([]byte, 4096)
+	for index, value := range []byte("abc") {
+		f.writeString(b, repeatByte(value, len(buffer)))
+		require.NoError(f, tryFlock(a))
+		f.requireWholeCall(unix.Pread, a, buffer, int64(index*len(buffer)))
+		require.Equal(f, repeatByte(value, len(buffer)), string(buffer))
+	}
 }

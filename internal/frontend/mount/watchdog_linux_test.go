@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,12 +22,13 @@ func TestWatchdogEvictsPages(t *testing.T) {
 	cluster := startCluster(t)
 	rootA := startMount(t, cluster).path
 	for name, test := range map[string]func(*fixture, *mountProcess){
-		"StoppedMount":               func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m) },
-		"StoppedMountWithDirtyPages": func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m, 0, 1, 40) },
-		"KilledMount":                func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m) },
-		"KilledMountWithDirtyPages":  func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m, 0, 1, 40) },
-		"StoppedWatchdog":            testStoppedWatchdogBlocksNoFault,
-		"RunningMount":               testRunningMountKeepsPages,
+		"StoppedMount":                   func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m) },
+		"StoppedMountWithDirtyPages":     func(f *fixture, m *mountProcess) { testEvictionForStoppedMount(f, m, 0, 1, 40) },
+		"StoppedMountWithManyDirtyPages": testEvictionOfManyDirtyPages,
+		"KilledMount":                    func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m) },
+		"KilledMountWithDirtyPages":      func(f *fixture, m *mountProcess) { testEvictionForKilledMount(f, m, 0, 1, 40) },
+		"StoppedWatchdog":                testStoppedWatchdogBlocksNoFault,
+		"RunningMount":                   testRunningMountKeepsPages,
 	} {
 		m := startMount(t, cluster)
 		(&fixture{T: t, cluster: cluster, rootA: rootA, rootB: m.path}).runCase(name, func(f *fixture) { test(f, m) })
@@ -108,6 +110,27 @@ func testEvictionForStoppedMount(f *fixture, holder *mountProcess, dirtyPages ..
 	}
 	require.ErrorIs(f, unix.Msync(mapping, unix.MS_SYNC), expectedErr)
 	f.requireContents("file", string(expected))
+}
+
+// More pages are dirty than the watchdog has threads for.
+func testEvictionOfManyDirtyPages(f *fixture, holder *mountProcess) {
+	const pageCount = 1500
+	allowLoss(f.T, lostStores)
+	_, mapping := f.mapResidentOnB(repeatByte('o', pageCount*os.Getpagesize()))
+	for page := range slices.Chunk(mapping, os.Getpagesize()) {
+		page[1] = 'B'
+	}
+	var loads []<-chan string
+	f.runWhileStopped(holder.command.Process.Pid, func() {
+		require.NoError(f, os.Truncate(f.onA("file"), 0))
+		waitUntil(f.T, "the pages are evicted", func() bool { return f.countResidentPages(mapping) == 0 })
+		for index := 0; index < pageCount; index += 50 {
+			loads = append(loads, startLoad(mapping, index))
+		}
+	})
+	for _, load := range loads {
+		require.Empty(f, <-load)
+	}
 }
 
 func testEvictionForKilledMount(f *fixture, holder *mountProcess, dirtyPages ...int) {

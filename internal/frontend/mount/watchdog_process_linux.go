@@ -56,11 +56,13 @@ type watchedFile struct {
 type pageEvictor struct {
 	files     map[uint64]*watchedFile
 	pageSlots chan struct{}
+	mount     *os.Process
 }
 
 // runWatchdog reads pageReports from standard input until the mount has ended. Standard output is the connection's abort file.
 func runWatchdog() {
 	e := &pageEvictor{files: map[uint64]*watchedFile{}, pageSlots: make(chan struct{}, maxBlockedPages)}
+	e.mount, _ = os.FindProcess(os.Getppid()) // It never fails on Unix.
 	defer e.evictAndAbort()
 	// The read end of this pipe becomes readable at parentDeathSignal.
 	var pipe [2]int
@@ -133,11 +135,23 @@ func (e *pageEvictor) evictFile(file *watchedFile, ranges map[uint64]uint64) {
 	pageSize := uint64(os.Getpagesize())
 	for start, end := range ranges {
 		for offset := start; offset < end && !file.isEvicted.Load(); offset += pageSize {
-			e.pageSlots <- struct{}{}
+			e.acquirePageSlot()
 			go func() {
 				invalidatePages(file.nodeID, offset, pageSize)
 				<-e.pageSlots
 			}()
+		}
+	}
+}
+
+// acquirePageSlot continues a stopped mount if every slot is blocked. The remaining pages would otherwise show outdated bytes.
+func (e *pageEvictor) acquirePageSlot() {
+	for {
+		select {
+		case e.pageSlots <- struct{}{}:
+			return
+		case <-time.After(blockedInvalidationDelay):
+			_ = e.mount.Signal(syscall.SIGCONT) // It fails only if the mount has exited.
 		}
 	}
 }

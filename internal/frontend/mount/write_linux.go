@@ -68,7 +68,9 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 		return f.splitCalls.applyLaterPart(opened, in, *position.remainder, data, apply)
 	}
 	call, isTraced := describeWrite(opened, in).TraceCall(ctx)
-	if isTraced {
+	// io_uring can send a write while its thread returns from one with RWF_APPEND, whose own requests are at the kernel's size.
+	isOtherCall := call.IsAppend && in.Flags&syscall.O_APPEND == 0 && !position.mayBeAtEnd && position.previous == nil
+	if isTraced && !isOtherCall {
 		return f.splitCalls.applyTracedWrite(ctx, opened, in, call, data, position.previous, apply)
 	}
 	err := ctx.Err()
