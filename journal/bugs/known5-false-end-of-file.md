@@ -77,7 +77,7 @@ A model testing the commit found seven regressions, each on files that had merel
 | pad4 | A copy of a busy log that paused 25 ms between calls never ended. |
 
 The kernel uses its size in more places than a daemon can intercept. These wrong answers in plain use are worse than an end of file that is out of date.
-`TestCachedPagesAndSizeAreCoherent` shows known5 as an expected failure.
+`TestCallsThatSendNoRequest` shows known5 as an expected failure.
 
 ## What the attempt left
 

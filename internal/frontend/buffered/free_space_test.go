@@ -18,6 +18,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -38,6 +39,15 @@ func TestWriteThatExceedsQuotaFails(t *testing.T) {
 		require.ErrorIs(f, f.file.Buffer(f.Context(), Origin{}, content.NewAppend(data)), errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
 		f.requireCommitted(data)
+	})
+}
+
+func TestBufferedWriteOutlastsLoweredQuota(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
+		f.setQuota(1)
+		err := f.file.Sync(f.Context())
+		knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -35,6 +36,7 @@ func TestEndOfMount(t *testing.T) {
 		"ReportsRedirection":  testUnmountReportsLossAtEndOfRedirection,
 		"ReportsExitedMapper": testUnmountReportsStoresLostAtExit,
 		"LargeOverwrite":      testLargeOverwriteOutlivesMount,
+		"Syncfs":              testSyncfsCommitsBufferedWrites,
 		"SyncOfPath":          testSyncOfPathCommitsBufferedWrites,
 	} {
 		m := startMount(t, cluster, "--write-back")
@@ -192,4 +194,13 @@ func testSyncOfPathCommitsBufferedWrites(f *fixture, m *mountProcess) {
 	f.crashMount(m)
 	contents := readFile(f.T, f.onB("log"))
 	require.Equal(f, "record", contents)
+}
+
+func testSyncfsCommitsBufferedWrites(f *fixture, m *mountProcess) {
+	file := f.openFile(f.onA("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	f.writeString(file, "record")
+	require.NoError(f, unix.Syncfs(int(file.Fd())))
+	f.crashMount(m)
+	contents := readFile(f.T, f.onB("log"))
+	knownbug.ExpectFailure(f, "wb1", func(t require.TestingT) { require.Equal(t, "record", contents) })
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // These calls return while their mount is stopped, so it can neither answer nor refuse them.
@@ -19,7 +21,11 @@ func TestCallsThatSendNoRequest(t *testing.T) {
 	root.runCase("FlockOfDirectory", func(f *fixture) {
 		require.NoError(f, tryFlock(f.openFile(f.onA(""), os.O_RDONLY)))
 		directory := f.openFile(f.onB(""), os.O_RDONLY)
-		f.runWhileStopped(stopped.command.Process.Pid, func() { require.NoError(f, tryFlock(directory)) })
+		f.runWhileStopped(stopped.command.Process.Pid, func() {
+			err := tryFlock(directory)
+			require.NoError(f, err)
+			knownbug.ExpectFailure(f, "known33-directory", func(t require.TestingT) { require.ErrorIs(t, err, unix.EAGAIN) })
+		})
 	})
 	root.runCase("CopyAtLastSeenSize", func(f *fixture) {
 		log, source := f.openOnBothMounts("log")
@@ -30,7 +36,9 @@ func TestCallsThatSendNoRequest(t *testing.T) {
 		}
 		f.writeString(log, "record")
 		f.runWhileStopped(stopped.command.Process.Pid, func() {
-			require.Zero(f, getCount(unix.CopyFileRange(sourceDescriptor, new(int64), destination, nil, 100, 0)))
+			byteCount := getCount(unix.CopyFileRange(sourceDescriptor, new(int64), destination, nil, 100, 0))
+			require.Zero(f, byteCount)
+			knownbug.ExpectFailure(f, "known5", func(t require.TestingT) { require.Equal(t, 6, byteCount) })
 		})
 		require.NoError(f, unix.Fstat(sourceDescriptor, new(unix.Stat_t)))
 		require.Equal(f, 6, getCount(unix.CopyFileRange(sourceDescriptor, new(int64), destination, nil, 100, 0)))

@@ -54,8 +54,12 @@ func TestPageLeases(t *testing.T) {
 		})
 	})
 	f.runCase("UntracedReadIntoMapping", func(f *fixture) {
-		contents := f.readIntoEvictedMapping(startUntracedMount(f.T, cluster))
-		require.Contains(f, []string{"record?", "......?"}, contents, "the kernel can fill an evicted page, which must not undo the write")
+		source, contents := startUntracedMount(f.T, cluster), "record?"
+		for attempt := 0; attempt < 5 && contents == "record?"; attempt++ { // A late renewal can evict the page before the kernel pins it.
+			contents = f.readIntoEvictedMapping(source)
+			require.Contains(f, []string{"record?", "......?"}, contents, "the kernel can fill an evicted page, which must not undo the write")
+		}
+		knownbug.ExpectFailure(f, "map1", func(t require.TestingT) { require.Equal(t, "record?", contents) })
 	})
 	f.runCase("AppendKeepsOtherPages", testAppendKeepsOtherPages)
 	f.runCase("Outage", testOutageEvictsPages)
