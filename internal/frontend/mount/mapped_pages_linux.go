@@ -178,12 +178,6 @@ func (t *mappingTable) recordPageRead(id format.FileID) {
 	}
 }
 
-// hasUnstorablePages reports whether a store into some cached page of a file could not be committed.
-func (t *mappingTable) hasUnstorablePages(id format.FileID) bool {
-	pages := t.findPages(id)
-	return pages != nil && (pages.isPoisoned.Load() || pages.hasLoadOnlyPages.Load())
-}
-
 // addHandle precedes the reply to an open with O_RDWR. If isFirst is set, the cached pages have no baselines.
 func (t *mappingTable) addHandle(opened *openHandle) (isFirst bool) {
 	id := opened.fileID

@@ -264,7 +264,7 @@ func TestStaleStoreIntoLargeMappingIsRefused(t *testing.T) {
 			sparse := f.openFile(f.onB("sparse"), os.O_RDWR|os.O_CREATE)
 			require.NoError(f, errors.Join(b.Truncate(size), b.Sync(), unix.Mlock(mapping[:1])))
 			loadPages := func() {
-				f.openFile(f.onB("file"), os.O_RDONLY) // This drops the pages of an earlier attempt.
+				require.NoError(f, unix.Flock(int(b.Fd()), unix.LOCK_UN)) // This drops the pages of an earlier attempt.
 				require.Equal(f, 4, bytes.Count(mapping, []byte(".")))
 				for index := range int64(regionCount) { // These evict the mapped file from the caches of blocks and of block maps.
 					f.writeAt(sparse, "x", index*regionSize)

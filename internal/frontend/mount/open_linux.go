@@ -31,11 +31,21 @@ func (f *fileSystem) openFile(id format.FileID, generation uint64, hold *namespa
 	}
 	opened.baseGeneration.Store(generation)
 	var openFlags uint32 = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
-	// An eviction discards the data of direct I/O that has pinned the pages as its destination.
-	if lacksBaselines := isReadWrite && f.cache.mappings.addHandle(opened); !lacksBaselines && !f.cache.mappings.hasUnstorablePages(id) {
+	if lacksBaselines := isReadWrite && f.cache.mappings.addHandle(opened); !lacksBaselines && f.shouldKeepPages(opened) {
 		openFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	return fuse.OpenOut{Fh: f.handles.add(opened), OpenFlags: openFlags}
+}
+
+// shouldKeepPages reports whether an open leaves the file's pages cached. An eviction discards the data of direct I/O that
+// has pinned them as its destination, and the kernel can delay it until a mapping has pages that it lacks now.
+func (f *fileSystem) shouldKeepPages(opened *openHandle) bool {
+	file := f.nodes.find(opened.fileID)
+	if file == nil || !file.pages.mayHavePages() {
+		return true
+	}
+	pages := f.cache.mappings.findPages(file.id)
+	return pages != nil && !pages.isPoisoned.Load() && !pages.hasLoadOnlyPages.Load() && !f.refusesSplice(file, opened)
 }
 
 // Open never has O_TRUNC, which follows as a SETATTR without a handle.

@@ -92,7 +92,7 @@ func testStoreOfCachedValue(f *fixture) {
 func testStoreAfterOverwrite(f *fixture) {
 	_, mapping := f.mapResidentOnB("..")
 	otherDescriptor := f.openFile(f.onB("file"), os.O_RDONLY)
-	require.Equal(f, "..", string(mapping)) // The open has dropped the page.
+	require.Equal(f, "..", string(mapping))
 	f.overwriteOnA("1")
 	copy(mapping, "23")
 	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
@@ -156,7 +156,8 @@ func testCopyOfLogThatStartsToGrow(f *fixture) {
 	paused := startMount(f.T, f.cluster)
 	pagePath := filepath.Join(paused.path, f.directory, "page")
 	f.writeFile(pagePath, "x")
-	page := f.mapShared(f.openFile(pagePath, os.O_RDWR), 1)
+	pageFile := f.openFile(pagePath, os.O_RDWR)
+	page := f.mapShared(pageFile, 1)
 	f.writeFile(f.onA("log"), "header")
 	source, destination := f.openFile(f.onA("log"), os.O_RDONLY), f.openFile(f.onA("copy"), os.O_WRONLY|os.O_CREATE)
 	lockHolder := f.openFile(f.onA("copy"), os.O_WRONLY)
@@ -165,7 +166,7 @@ func testCopyOfLogThatStartsToGrow(f *fixture) {
 	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
 	f.writeString(log, "record\n")
 	for callCount := 0; callCount < maxCallCount && err == nil; callCount++ {
-		f.openFile(pagePath, os.O_RDONLY) // This drops the page.
+		require.NoError(f, unix.Flock(int(pageFile.Fd()), unix.LOCK_UN)) // This drops the page.
 		writeResult, copyResult := make(chan error, 1), make(chan error, 1)
 		f.runWhileStopped(paused.command.Process.Pid, func() {
 			go func() { _, err := unix.Writev(int(lockHolder.Fd()), [][]byte{page}); writeResult <- err }()

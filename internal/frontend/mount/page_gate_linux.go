@@ -261,6 +261,12 @@ func (g *pageGate) requestEnd(pin *pagePin) {
 	}
 }
 
+func (g *pageGate) mayHavePages() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.hasPages
+}
+
 func (g *pageGate) hasReaders() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -53,12 +53,17 @@ func (f *fileSystem) checkCachedRead(file *node, opened *openHandle, threadID ui
 	if mayBeForMapping(opened, threadID) {
 		return false, nil
 	}
-	// An open empties the page cache. If it has been filled since, the call may have copied some pages already, and
+	// An open of such a file empties the page cache. If it has been filled since, the call may have copied some pages already, and
 	// programs fall back only before the first byte.
-	if file.pageReadTime.Load() < uint64(opened.openTime) && (file.seenChanges.isBusy() || f.handles.hasAppender(file.id, opened)) {
+	if file.pageReadTime.Load() < uint64(opened.openTime) && f.refusesSplice(file, opened) {
 		return true, errnoError(syscall.EINVAL)
 	}
 	return true, nil
+}
+
+// refusesSplice reports whether a file is busy, or has an appender other than opened.
+func (f *fileSystem) refusesSplice(file *node, opened *openHandle) bool {
+	return file.seenChanges.isBusy() || f.handles.hasAppender(file.id, opened)
 }
 
 func mayBeForMapping(opened *openHandle, threadID uint32) bool {
