@@ -55,10 +55,12 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 		return nil
 	case len(missingNames) == 0:
 		cause = blocker
-	case len(runningAddresses)-emptyCount > len(members)/2 && blocker != "":
-		cause += "; restarted servers wait for all others. Start the missing ones or, if no running server's disk was restored from a backup or an image, run 'blindfs cluster resume --yes'"
 	case blocker != "":
-		cause += fmt.Sprintf("; restarted servers wait for all others. Start the missing ones or, if their data is lost for good, run 'blindfs cluster force-rejoin --lost %s %s'",
+		cause += "; restarted servers wait for all others. Start the missing ones or, if "
+		if len(runningAddresses)-emptyCount > len(members)/2 {
+			cause += "no running server's disk was restored from a backup or an image, run 'blindfs cluster resume --yes'. Only if that fails and "
+		}
+		cause += fmt.Sprintf("the missing servers' data is lost for good, run 'blindfs cluster force-rejoin --lost %s %s'",
 			strings.Join(missingNames, ","), strings.Join(runningAddresses, " "))
 	}
 	return errcode.New(errcode.Unavailable, "the metadata servers have no quorum: %s", cause)
