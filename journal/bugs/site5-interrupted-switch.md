@@ -7,3 +7,5 @@ Found by a model testing the mirror.
 - **Fix:** `switch` finishes a planned promotion that has begun, and succeeds after one that has ended.
 - **Cost:** none.
 - **Test:** `TestSwitchContinuesItsPromotion`.
+
+The tester's script kills the command within 0.6 s, which now precedes the promotion, so it is inconclusive. A copy that stops the command at the change of role fails before the fix and passes after it.

@@ -1,0 +1,39 @@
+package mirror_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// The keyring of the restored volume has site epoch 1 already, with which the new pair starts again.
+func TestConfirmationOfRestoredVolumeGivesUpLostKey(t *testing.T) {
+	heads := t.TempDir()
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		p.mirrorOnce(p.east, p.west)
+		p.promote(p.west)
+		var archive bytes.Buffer
+		_, err := backup.Write(ctx, p.dial(p.west), backup.Source{VolumeName: simcluster.VolumeName}, &archive)
+		require.NoError(t, err)
+		north := simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Primary: p.east, NamePrefix: "north-"})
+		south := simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Primary: p.east, NamePrefix: "south-"})
+		_, err = backup.Restore(ctx, p.dial(north), &archive)
+		require.NoError(t, err)
+		p.confirm(north, heads)
+		p.mirrorOnce(north, south)
+		require.NoError(t, north.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory = heads }).RotateKey(ctx, simcluster.VolumeName))
+		_, err = mirror.Promote(ctx, p.dialOperator(south))
+		require.NoError(t, err)
+		administrator := south.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory, config.Trust.Promotion.SiteEpoch = heads, 1 })
+		_, err = mirror.ConfirmVolume(ctx, administrator, simcluster.VolumeName)
+		knownbug.ExpectFailure(t, "dr12-confirm", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
