@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
@@ -56,6 +57,7 @@ func TestAbandonedOpenChangesNothing(t *testing.T) {
 
 // The outage begins at each step of the open in turn.
 func TestOpenFollowsRequestsAndClosesOfEndedConnection(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		for step := range 12 {
 			path := fmt.Sprint("brief", step)

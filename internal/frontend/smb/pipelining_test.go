@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -25,6 +26,7 @@ func TestAppendOnlyHandleWritesAtOffsets(t *testing.T) {
 }
 
 func TestWritesWithinCreditsOutlastOutage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		const writeCount = 600 // Each has a charge of 16.
 		file := alice.openFile("large", readWrite, winfs.ShareAll)

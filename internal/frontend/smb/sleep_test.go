@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -32,6 +33,7 @@ func TestSleeperLosesLockAfterOtherLaptopsWrite(t *testing.T) {
 }
 
 func TestOpenFileOutlastsSleepAfterUseOfManyVolumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		session := dialWithoutTimeout(cluster, "alice")
