@@ -178,10 +178,17 @@ func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursiv
 	if err != nil {
 		return nil, err
 	}
+	var firstPage []namespace.Entry
+	watchesContents := filter&^(ChangeFileName|ChangeDirectoryName) != 0 && !h.isVolumeList()
+	if watchesContents {
+		if firstPage, _, err = v.inodes.ReadDirectory(ctx, w.directory, nil); err != nil {
+			return nil, err
+		}
+	}
 	ctx, w.stopPolling = context.WithCancel(ctx)
 	go h.pollNames(ctx, w, version)
-	if filter&^(ChangeFileName|ChangeDirectoryName) != 0 && !h.isVolumeList() {
-		go v.pollContents(ctx, w)
+	if watchesContents {
+		go v.pollContents(ctx, w, firstPage)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -234,27 +241,29 @@ func (h *Handle) pollNames(ctx context.Context, w *watch, previous uint64) {
 	}
 }
 
-// pollContents reports changes within the files of the directory of w.
-func (v *volume) pollContents(ctx context.Context, w *watch) {
+// pollContents reports changes within the files of the directory of w, whose listing began with firstPage when w started.
+func (v *volume) pollContents(ctx context.Context, w *watch, firstPage []namespace.Entry) {
 	type version struct{ generation, changeIndex uint64 }
-	var previous map[format.FileID]version
-	for delay := time.Duration(0); periodic.Sleep(ctx, delay) == nil; {
+	previous := map[format.FileID]version{}
+	for _, entry := range firstPage {
+		previous[entry.Info.ID] = version{entry.Info.PlaintextGeneration, entry.Info.ChangeIndex}
+	}
+	for periodic.Sleep(ctx, pollInterval*time.Duration(minPollsPerListing+len(previous)/entriesPerPoll)) == nil {
 		current, isChanged := map[format.FileID]version{}, false
 		err := v.visitEntries(ctx, w.directory, func(entry namespace.Entry) {
 			info := entry.Info
 			current[info.ID] = version{info.PlaintextGeneration, info.ChangeIndex}
 			if known, isKnown := previous[info.ID]; isKnown {
 				isChanged = isChanged || known != current[info.ID]
-			} else { // pollNames has reported the entry, perhaps before it got contents or attributes.
-				isChanged = isChanged || info.Size > 0 || info.AttributeVersion > 1
+			} else { // The entry is new, or beyond firstPage. Unless it is as it was created, it may have changed unreported.
+				isChanged = isChanged || info.Size > 0 || info.PlaintextGeneration > 1 || info.AttributeVersion > 1
 			}
 		})
-		if delay = pollInterval * time.Duration(minPollsPerListing+len(current)/entriesPerPoll); err != nil {
+		if err != nil {
 			continue
 		}
-		if isChanged && previous != nil {
+		if previous = current; isChanged {
 			v.setWatchStatus(w, ntstatus.NotifyEnumDir)
 		}
-		previous = current
 	}
 }

@@ -98,3 +98,12 @@ func TestAnonymousConnectionsExcludeNobody(t *testing.T) {
 		require.ErrorIs(t, err, io.EOF)
 	})
 }
+
+func TestSessionOfEarlierServerNamesNoOther(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
+		file := alice.openFile("brief", readWrite, 0)
+		_, err := bob.Reconnect(alice.listener.dial(), credential, shareName)
+		require.NoError(t, err)
+		require.NoError(t, file.Write(0, []byte("text")))
+	})
+}

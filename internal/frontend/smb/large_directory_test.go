@@ -10,9 +10,12 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/frontend/smb/message"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
+	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
 
 // runCountingListings calls test with the number of requests for a page of a directory.
@@ -60,5 +63,21 @@ func TestWatchReportsNewNameWithoutListing(t *testing.T) {
 		_, err := waitForChanges(directory)
 		require.Equal(t, ntstatus.NotifyEnumDir, err)
 		require.Zero(t, pageCount.Load())
+	})
+}
+
+func TestWatchReportsWriteThatFollowsItsStart(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+		file, directory := bob.openFile("brief", readWrite, winfs.ShareAll), alice.openFile("", winfs.ReadData, winfs.ShareAll)
+		cluster.Net.SetHostFaults("alice", simnet.Faults{MinDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond})
+		request := message.ChangeNotifyRequest{StructureSize: 32, OutputBufferLength: 1 << 10, FileID: directory.ID, CompletionFilter: uint32(winfs.ChangeSize)}
+		require.NoError(t, alice.Send(smbclient.Request{Command: message.ChangeNotify, Body: message.Encode(request)}))
+		_, err := alice.ReadResponses(nil) // STATUS_PENDING
+		require.NoError(t, err)
+		require.NoError(t, file.Write(0, []byte("text")))
+		defer time.AfterFunc(time.Minute, func() { _ = alice.Close() }).Stop()
+		responses, err := alice.ReadResponses(nil)
+		require.NoError(t, err)
+		require.Equal(t, ntstatus.NotifyEnumDir, responses[0].Status)
 	})
 }

@@ -14,6 +14,7 @@ package smb
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"sync"
@@ -79,6 +80,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		}
 	})
 	_, _ = rand.Read(s.guid[:]) // It never fails.
+	// A client can name a session of an earlier process as its previous one.
+	s.lastID.Store(binary.LittleEndian.Uint64(s.guid[:]) >> 2)
 	serveContext, stop := context.WithCancel(ctx)
 	context.AfterFunc(serveContext, func() { listener.Close() })
 	for {
