@@ -31,7 +31,8 @@ The shard cannot read locks, so it does not know which waiters a release frees.
 | **One for a release, two for a grant, and twice as many after each idle 20 ms plus four round trips** | Chosen. |
 
 With clients 2 ms away, 30 contenders get 364 grants/s and 2,000 get 356. All 2,000 had the lock after 2,801 grants. Before, 150 got 23 grants in 15 s. A new request
-can still overtake the queue, as in POSIX. After four refusals a waiter reserves the file.
+can still overtake the queue, as in POSIX. After four refusals a waiter reserves the file. A client whose caller has gone tells the leader, because that
+reservation would last for its full second.
 
 [Reservations of inodes](contended-inodes.md) are now FIFO too. The objection to that, late copies of a request, is met by granting all requests of a session at once.
 

@@ -71,6 +71,8 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 	})
 	if err == nil && getStrongestMode(changes) != Unlocked {
 		m.refusals.recordResult(id, conflict)
+	} else if err != nil && ctx.Err() != nil {
+		cancelWaits(m.volume.GetFile(id)) // The wait before this call may have reserved the file.
 	}
 	return conflict, err
 }
@@ -127,6 +129,9 @@ func (c *Conflict) Wait(ctx context.Context) error {
 	c.addReservation(waitContext, request)
 	// The next SetLock reports a failure that persists.
 	_, _ = session.Call(waitContext, client, c.file.Shard, wire.ReadLocks, request)
+	if ctx.Err() != nil {
+		cancelWaits(c.file)
+	}
 	return ctx.Err()
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -43,4 +44,17 @@ func (c *Conflict) addReservation(ctx context.Context, request *wire.ReadLocksRe
 	client := c.file.Volume.Client
 	request.WaiterSession, _ = client.GetSessionID(ctx)
 	request.Reserve, request.RoundTripUs = c.shouldReserve, client.GetRoundTripMicroseconds()
+}
+
+// cancelWaits tells the leader that a caller has gone, so that file is not reserved for it. It does not block. The session's
+// other waiters wake up, and keep their position.
+func cancelWaits(file *session.File) {
+	client := file.Volume.Client
+	client.StartTask(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, session.CleanupTimeout)
+		defer cancel()
+		if id, err := client.GetSessionID(ctx); err == nil {
+			_, _ = session.Call(ctx, client, file.Shard, wire.ReadLocks, &wire.ReadLocksRequest{Volume: uint64(file.Volume.ID), File: file.ID[:], WaitSession: id, WaiterSession: id})
+		}
+	})
 }

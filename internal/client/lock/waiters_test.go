@@ -134,3 +134,21 @@ func TestWaiterDoesNotWaitForEarlierOnesThatStayBlocked(t *testing.T) {
 		require.NoError(t, waiters.Wait())
 	})
 }
+
+func TestCanceledWaiterDelaysNoOther(t *testing.T) {
+	runWithContenders(t, 2, func(t *testing.T, file format.FileID, volumes []*client.Volume) {
+		holder, waiter := volumes[0], volumes[1]
+		acquisition, release := clienttest.NewByteLock(lock.Exclusive, 0), clienttest.NewByteLock(lock.Unlocked, 0)
+		require.True(t, clienttest.TryLock(t, holder, file, acquisition))
+		for range 3 { // The wait after the fourth refusal asks for a reservation.
+			require.False(t, clienttest.TryLock(t, waiter, file, acquisition))
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(100*time.Millisecond, cancel)
+		require.ErrorIs(t, clienttest.WaitForLock(ctx, waiter, file, acquisition), context.Canceled)
+		start := time.Now()
+		clienttest.TryLock(t, holder, file, release)
+		require.True(t, clienttest.TryLock(t, holder, file, acquisition))
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
