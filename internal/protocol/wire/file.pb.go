@@ -150,8 +150,8 @@ type FileState struct {
 	SealedLength []byte `protobuf:"bytes,4,opt,name=sealed_length,json=sealedLength,proto3" json:"sealed_length,omitempty"`
 	// The leader's clock at the last commit.
 	CommitTimeNs int64 `protobuf:"varint,5,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
-	// The number of block versions that the file keeps on storage. Those that are truncated or only pinned
-	// count until they are swept.
+	// The number of block versions that the file keeps on storage. Those that are truncated count until they are
+	// swept, and those that are only pinned until FileRecord.first_uncounted_generation.
 	StoredBlockCount uint64 `protobuf:"varint,15,opt,name=stored_block_count,json=storedBlockCount,proto3" json:"stored_block_count,omitempty"`
 	// The number of newest generations that only resealed the contents.
 	ResealCount uint64 `protobuf:"varint,20,opt,name=reseal_count,json=resealCount,proto3" json:"reseal_count,omitempty"`
@@ -938,6 +938,8 @@ type CommitRequest struct {
 	RefuseReusedWriteIds bool `protobuf:"varint,57,opt,name=refuse_reused_write_ids,json=refuseReusedWriteIds,proto3" json:"refuse_reused_write_ids,omitempty"`
 	// Set only by the shard's leader, from feature level 3 on. It sets FileRecord.lists_fingerprints of a pinned file.
 	ListFingerprints bool `protobuf:"varint,58,opt,name=list_fingerprints,json=listFingerprints,proto3" json:"list_fingerprints,omitempty"`
+	// Set only by the shard's leader, from feature level 4 on. It sets FileRecord.first_uncounted_generation of a pinned file.
+	OmitRetainedBlocks bool `protobuf:"varint,147,opt,name=omit_retained_blocks,json=omitRetainedBlocks,proto3" json:"omit_retained_blocks,omitempty"`
 	// If not 0, the commit fails if a recovery has lost this plaintext generation. It needs feature level 2.
 	RequiredGeneration uint64 `protobuf:"varint,75,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
 	// Changes by the session of `operation` may follow expected_generation. It needs feature level 3.
@@ -1130,6 +1132,13 @@ func (x *CommitRequest) GetRefuseReusedWriteIds() bool {
 func (x *CommitRequest) GetListFingerprints() bool {
 	if x != nil {
 		return x.ListFingerprints
+	}
+	return false
+}
+
+func (x *CommitRequest) GetOmitRetainedBlocks() bool {
+	if x != nil {
+		return x.OmitRetainedBlocks
 	}
 	return false
 }
@@ -2298,7 +2307,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xc5\b\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xf8\b\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2325,7 +2334,8 @@ const file_file_proto_rawDesc = "" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x125\n" +
 	"\x17refuse_reused_write_ids\x189 \x01(\bR\x14refuseReusedWriteIds\x12+\n" +
-	"\x11list_fingerprints\x18: \x01(\bR\x10listFingerprints\x12/\n" +
+	"\x11list_fingerprints\x18: \x01(\bR\x10listFingerprints\x121\n" +
+	"\x14omit_retained_blocks\x18\x93\x01 \x01(\bR\x12omitRetainedBlocks\x12/\n" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +

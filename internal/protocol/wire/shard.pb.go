@@ -47,6 +47,8 @@ type FileRecord struct {
 	// From feature level 3 on: newly retained extents get fingerprints, and how many of the retained ones have one.
 	ListsFingerprints bool   `protobuf:"varint,58,opt,name=lists_fingerprints,json=listsFingerprints,proto3" json:"lists_fingerprints,omitempty"`
 	FingerprintCount  uint64 `protobuf:"varint,59,opt,name=fingerprint_count,json=fingerprintCount,proto3" json:"fingerprint_count,omitempty"`
+	// If not 0, FileState.stored_block_count omits the retained extents that left the map at this generation or later.
+	FirstUncountedGeneration uint64 `protobuf:"varint,147,opt,name=first_uncounted_generation,json=firstUncountedGeneration,proto3" json:"first_uncounted_generation,omitempty"`
 	// The generations that commits have skipped after recoveries.
 	SkippedGenerations []*GenerationRange `protobuf:"bytes,71,rep,name=skipped_generations,json=skippedGenerations,proto3" json:"skipped_generations,omitempty"`
 	// The number of blocks that RestoreWindowRequest.count_blocks has counted.
@@ -176,6 +178,13 @@ func (x *FileRecord) GetListsFingerprints() bool {
 func (x *FileRecord) GetFingerprintCount() uint64 {
 	if x != nil {
 		return x.FingerprintCount
+	}
+	return 0
+}
+
+func (x *FileRecord) GetFirstUncountedGeneration() uint64 {
+	if x != nil {
+		return x.FirstUncountedGeneration
 	}
 	return 0
 }
@@ -1000,7 +1009,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xcb\x06\n" +
+	"file.proto\"\x8a\a\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -1015,7 +1024,8 @@ const file_shard_proto_rawDesc = "" +
 	"\ffreeze_count\x18\x19 \x01(\x04R\vfreezeCount\x128\n" +
 	"\x18first_indexed_generation\x189 \x01(\x04R\x16firstIndexedGeneration\x12-\n" +
 	"\x12lists_fingerprints\x18: \x01(\bR\x11listsFingerprints\x12+\n" +
-	"\x11fingerprint_count\x18; \x01(\x04R\x10fingerprintCount\x12I\n" +
+	"\x11fingerprint_count\x18; \x01(\x04R\x10fingerprintCount\x12=\n" +
+	"\x1afirst_uncounted_generation\x18\x93\x01 \x01(\x04R\x18firstUncountedGeneration\x12I\n" +
 	"\x13skipped_generations\x18G \x03(\v2\x18.blindfs.GenerationRangeR\x12skippedGenerations\x120\n" +
 	"\x14restored_block_count\x18H \x01(\x04R\x12restoredBlockCount\x12\x1e\n" +
 	"\n" +

@@ -48,6 +48,13 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUncountedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncountedGeneration))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.HasSharedVersions {
 		i--
 		if m.HasSharedVersions {
@@ -995,6 +1002,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.HasSharedVersions {
 		n += 3
 	}
+	if m.FirstUncountedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUncountedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1727,6 +1737,25 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSharedVersions = bool(v != 0)
+		case 147:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncountedGeneration", wireType)
+			}
+			m.FirstUncountedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncountedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

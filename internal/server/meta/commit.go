@@ -129,6 +129,7 @@ func (c *pendingCommit) propose(canWait bool) {
 	c.request.RefuseReusedWriteIds = true
 	c.request.RecordWriter = s.features.HasLevelWithoutWaiting(format.FeatureLevel3)
 	c.request.ListFingerprints = c.request.RecordWriter
+	c.request.OmitRetainedBlocks = s.features.HasLevelWithoutWaiting(format.FeatureLevel4)
 	c.accessVersion = s.gate.GetVersion()
 	switch command, err := c.encodeCommand(canWait); {
 	case errors.Is(err, kv.ErrWouldBlock):

@@ -181,6 +181,9 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 		e.dropReference(kind, removed, true)
 		return
 	}
+	if state := e.record.State; e.isUncounted(died) {
+		state.StoredBlockCount -= min(removed.end-removed.first, state.StoredBlockCount)
+	}
 	e.batch.tx.Set(e.makeRetainedKey(removed, died), removed.appendTo(nil))
 	release := append(removed.appendTo(nil), byte(kind))
 	if fence := LoadVolumeFence(e.reader, e.key.Volume); fence.HasSnapshots() {
@@ -193,6 +196,11 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 	}
 	e.addFingerprint(removed)
 	e.record.RetainedCount++
+}
+
+// isUncounted reports whether FileState.StoredBlockCount omits a retained extent that left the map at generation died.
+func (e *editor) isUncounted(died uint64) bool {
+	return e.record.FirstUncountedGeneration != 0 && died >= e.record.FirstUncountedGeneration
 }
 
 func (e *editor) makeRetainedKey(retained extent, died uint64) []byte {

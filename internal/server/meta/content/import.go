@@ -132,7 +132,9 @@ func (e *editor) importExtent(imported *wire.Extent, generation uint64, mustBeRe
 			// A listing of the group may have passed this page, and find the retained extent released.
 			e.batch.addChange(wire.Change_ADDED, e.key, shared)
 			e.batch.referencedDelta -= int64(shared.end - shared.first)
-			e.record.HasSharedVersions = true
+			if e.record.HasSharedVersions = true; e.record.FirstUncountedGeneration != 0 {
+				e.record.State.StoredBlockCount += shared.end - shared.first
+			}
 		}
 		for first, count := range format.SplitRange(part.first, part.end-part.first, pageBlocks) {
 			e.replaceBlocks(first, first+count, part.clip(first, first+count), generation, wire.Change_TRUNCATED)

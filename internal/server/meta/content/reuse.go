@@ -67,6 +67,9 @@ func (e *editor) startRetainedIndex(request *wire.CommitRequest) {
 	if request.ListFingerprints && e.record.NewestPin != 0 {
 		e.record.ListsFingerprints = true
 	}
+	if request.OmitRetainedBlocks && e.record.FirstUncountedGeneration == 0 && e.record.NewestPin != 0 && !e.record.HasSharedVersions {
+		e.record.FirstUncountedGeneration = e.record.State.Generation + 1
+	}
 }
 
 // isIndexed reports whether a retained extent that left the map at generation died has an index key.

@@ -1,0 +1,14 @@
+# big1: `du` and `st_blocks` counted blocks that only a snapshot retained
+
+**Found by** a model testing large files.
+
+**Symptom.** A log of 64 MiB was snapshotted, truncated and continued at its old offset. `du` said 64 MiB, and `cp` filled the hole.
+
+**Cause.** The count fell only when an extent's last reference ended.
+
+**Fix.** From feature level 4 on, a file's first commit under a pin records its generation. Extents that leave the map from then on leave the count at once.
+Earlier ones count until their snapshots expire. A standby's files count as before until their first commit, and one that a rollback has changed can count too much.
+
+**Cost.** One field in each commit, and in the record of each file that changes under a pin.
+
+**Test.** `TestStoredBlockCountOmitsBlocksOfSnapshots`.
