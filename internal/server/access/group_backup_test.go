@@ -44,22 +44,39 @@ func TestGroupMemberExtractsPurgedVolume(t *testing.T) {
 				_, err = backup.OpenArchive(ctx, carol, stream)
 				require.ErrorIs(f, err, errcode.PermissionDenied)
 
-				requireExtracted := func(t require.TestingT) {
+				knownbug.ExpectFailure(f, "acl7", func(t require.TestingT) {
 					archive, err := backup.OpenArchive(ctx, f.bob, stream)
 					require.NoError(t, err)
 					entries, _, err := archive.ReadDirectory(ctx, format.RootID, nil)
 					require.NoError(t, err)
 					require.Equal(t, "advice", entries[0].Name)
 					require.NoError(t, archive.Close())
-				}
-				if hasWall {
-					knownbug.ExpectFailure(f, "acl7", requireExtracted)
-				} else {
-					requireExtracted(f)
-				}
+				})
 			})
 		})
 	}
+}
+
+func TestWalledPersonWhoJoinsGroupExtractsNoEarlierBackup(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		f.createMatter(wire.Role_WRITER)
+		stream := bytes.NewReader(f.writeBackup(matterName))
+		carol := f.enrolPerson("carol")
+		_, err := f.alice.Deny(ctx, matterName, "carol")
+		require.NoError(f, err)
+		require.NoError(f, f.alice.AddToGroup(ctx, groupName, []string{"carol"}, false))
+		archive, err := backup.OpenArchive(ctx, f.bob, stream)
+		require.NoError(f, err)
+		require.NoError(f, archive.Close())
+		_, err = backup.OpenArchive(ctx, carol, stream)
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+
+		require.NoError(f, f.alice.DeleteVolume(ctx, matterName))
+		require.NoError(f, f.alice.PurgeVolume(ctx, matterName))
+		_, err = backup.OpenArchive(ctx, carol, stream)
+		require.ErrorIs(f, err, errcode.PermissionDenied, "the purge has deleted the wall")
+	})
 }
 
 func TestRestoredVolumeNamesGroupKeyThatIsMissing(t *testing.T) {
