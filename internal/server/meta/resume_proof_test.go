@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -62,8 +63,11 @@ func TestKillDuringStartKeepsProof(t *testing.T) {
 				var disk *vfs.MemFS
 				var memory *witness.Memory
 				configure = func(config *meta.Config) {
+					var mutex sync.Mutex // Pebble also reads in the background.
 					hasWritten := false
 					config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+						mutex.Lock()
+						defer mutex.Unlock()
 						if op.Kind == errorfs.OpCreate && op.Path == path.Join(config.Directory, "temporary") {
 							hasWritten = true
 						} else if hasWritten && op.Kind == kind && disk == nil {
