@@ -17,6 +17,6 @@ Reading the lost blocks would also decide bak7, but takes a timeout per file whi
 
 **Cost.** Memory and the checkpoint grow with the damage. If most storage servers are lost, none is evicted, so they must be drained before `fsck` names files.
 
-**What remains.** An evicted server counts as lost although it may return with its copies.
+An evicted server counted as lost until [rst9](rst9-fsck-counts-draining-servers-as-lost.md).
 
 **Tests.** `cmd/blindfs/testdata/fsck_damage.txtar`, `cmd/blindfs/fsck_damage_test.go`, `TestOutageIsNotReportedAsLoss`.

@@ -2,6 +2,7 @@ package fsck_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,11 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -41,6 +46,61 @@ func TestOutageIsNotReportedAsLoss(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, 20, report.BlockCount)
 			require.Zero(t, report.UnreadableBlockCount)
+		})
+	}
+}
+
+func TestSilentServersCountAsLostOnlyAfterDrain(t *testing.T) {
+	options := simcluster.Options{MetaCount: 1, StorageCount: 3}
+	for _, drainsFirst := range []bool{false, true} {
+		simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+			ctx, metaClient, oldServers := t.Context(), cluster.Dial("administrator", nil).Meta(), slices.Clone(cluster.Storage)
+			_, err := cluster.OpenVolume("writer").Create(ctx, format.RootID, "file", namespace.NewInode{Data: []byte("contents")})
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+			var oldNames, newNames []string
+			for _, node := range oldServers {
+				oldNames, newNames = append(oldNames, node.Name), append(newNames, cluster.AddStorage().Name)
+			}
+			cluster.Net.Partition(oldNames, newNames) // No block moves.
+			time.Sleep(5 * time.Second)
+			drainOldServers := func() {
+				for _, name := range oldNames {
+					_, err := metaclient.Call(ctx, metaClient, format.ClusterGroup, wire.DrainServer, &wire.DrainServerRequest{Name: name})
+					require.NoError(t, err)
+				}
+			}
+			if drainsFirst {
+				drainOldServers()
+			}
+			for _, node := range oldServers {
+				node.Crash()
+			}
+			pool := rpc.NewPool(cluster.NewClientConfig("pool").Network)
+			defer pool.Close()
+			_, err = fsck.Check(ctx, pool, metaClient, fsck.Options{OutageTimeout: time.Second})
+			require.ErrorIs(t, err, errcode.Unavailable)
+
+			time.Sleep(70 * time.Second)
+			info, err := metaClient.RefreshCluster(ctx)
+			require.NoError(t, err)
+			index, _ := placement.FindServer(info.Placement, oldNames[0])
+			require.True(t, info.Placement.Servers[index].Evicted)
+			report, err := fsck.Check(ctx, pool, metaClient, fsck.Options{OutageTimeout: time.Second})
+			requireUndecided := func(t require.TestingT) {
+				require.ErrorIs(t, err, errcode.Unavailable)
+				require.Zero(t, report.UnreadableBlockCount)
+			}
+			if drainsFirst {
+				knownbug.ExpectFailure(t, "rst9-evicted", requireUndecided)
+			} else {
+				requireUndecided(t)
+			}
+
+			drainOldServers()
+			report, err = fsck.Check(ctx, pool, metaClient, fsck.Options{OutageTimeout: time.Second})
+			require.NoError(t, err)
+			require.EqualValues(t, 1, report.UnreadableBlockCount)
 		})
 	}
 }

@@ -36,8 +36,14 @@ type groupReplica struct {
 type blockState struct {
 	copyCount int
 	causes    []string
-	// silentServers did not answer, and are neither evicted nor drained.
+	// silentServers did not answer, and no operator has declared them lost.
 	silentServers []string
+}
+
+// isDeclaredLost reports whether an operator has given server up, and it has not just gone down. An eviction alone, or
+// an outage during a drain, says nothing about its copies. The drain of a server that is down evicts it at once.
+func isDeclaredLost(server *wire.StorageServer) bool {
+	return server.Removed || server.Draining && server.Evicted
 }
 
 func isUndecided(state blockState) bool { return state.copyCount == 0 && len(state.silentServers) > 0 }
@@ -78,7 +84,7 @@ func (c *checker) checkRange(ctx context.Context, shard, group uint32, blocks *w
 			break
 		}
 		if time.Since(startTime) >= c.OutageTimeout || periodic.Sleep(ctx, time.Second) != nil {
-			return errcode.New(errcode.Unavailable, "storage servers %s do not answer, and no other has a good copy of some blocks; start them, or drain those that are lost",
+			return errcode.New(errcode.Unavailable, "storage servers %s do not answer, and no other has a good copy of some blocks; start them, or drain those that are lost, even if they are draining already",
 				strings.Join(silentServers, ", "))
 		}
 	}
@@ -133,7 +139,7 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 			case errors.Is(err, errAuthentication):
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errAuthentication))
 			default:
-				if errors.Is(err, errNoAnswer) && server.Address != "" && !server.Evicted && !server.Draining {
+				if errors.Is(err, errNoAnswer) && server.Address != "" && !isDeclaredLost(server) {
 					states[block].silentServers = append(states[block].silentServers, server.Name)
 				}
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errcode.GetCode(err)))

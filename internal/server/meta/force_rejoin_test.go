@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -266,6 +268,10 @@ func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
 			}
 			s.connect()
 			s.requireFiles(s.volume, s.files)
+			if isDeclared {
+				_, _, err := s.volume.ReadDirectory(t.Context(), format.RootID, nil)
+				knownbug.ExpectFailure(t, "shards1", func(t require.TestingT) { require.Error(t, err, "a volume whose names were lost is listed as empty") })
+			}
 			s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
 		})
 	}

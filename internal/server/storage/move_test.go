@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/fsck"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -102,7 +103,9 @@ func TestMoveWaitsForOnlyCopy(t *testing.T) {
 		time.Sleep(2 * evictionDelay)
 		require.NotContains(c, c.listServers(put.Range), servers[0])
 		require.NotZero(c, c.getStatus().MovingGroups)
-		require.EqualValues(c, 1, c.runFsck().UnreadableBlockCount)
+		_, err := fsck.Check(c.newContext(), c.pool, c.meta, fsck.Options{OutageTimeout: time.Second})
+		require.ErrorIs(c, err, errcode.Unavailable)
+		require.ErrorContains(c, err, "storage servers "+servers[0]+" do not answer, and no other has a good copy")
 		c.startServer(servers[0], disk)
 		c.requireBlockCount(2)
 	})
