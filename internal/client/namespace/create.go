@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -114,13 +115,15 @@ type creation struct {
 	keyEpoch uint32
 	// isFromSpare is set if the attempt has taken a spare file.
 	isFromSpare bool
+	// retiredSessionID is the session of the previous attempt if that has failed with errContentsKeyRetired, or else 0.
+	retiredSessionID uint64
 }
 
 // errCreatorReplaced means that the session that committed the contents of a new file has ended, so
 // its shard may delete them. It is not a SessionExpired error, which would discard the new session.
 var errCreatorReplaced = errors.New("the session was replaced during the creation")
 
-// errContentsKeyRetired means that a key epoch has started since the contents of a new file were sealed. Until they
+// errContentsKeyRetired means that a key epoch may have started since the contents of a new file were sealed. Until they
 // have an inode, Rekey does not find them.
 var errContentsKeyRetired = errors.New("a key epoch started during the creation")
 
@@ -130,8 +133,8 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 	}
 	for {
 		info, err := t.attemptCreation(ctx, c)
-		if errors.Is(err, errContentsKeyRetired) {
-			t.discardSpareFile(spareFile{id: c.id, sessionID: c.sessionID, expiry: time.Now().Add(spareFileLifetime)})
+		if c.retiredSessionID = 0; errors.Is(err, errContentsKeyRetired) {
+			c.retiredSessionID = c.sessionID
 		} else if !errors.Is(err, errCreatorReplaced) && !errors.Is(err, content.ErrContentsReclaimed) {
 			return info, err
 		}
@@ -140,6 +143,9 @@ func (t *Tree) createInode(ctx context.Context, c *creation) (Info, error) {
 
 // prepareContents sets the file ID of an attempt. For a regular file, it has committed contents.
 func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, error) {
+	if c.retiredSessionID == c.sessionID {
+		return t.resealContents(ctx, c)
+	}
 	c.id, c.keyEpoch, c.isFromSpare = t.volume.Client.NewFileID(), t.volume.Keys().Epoch(), false
 	if !c.inode.Mode.IsRegular() {
 		return content.Info{}, nil
@@ -161,9 +167,19 @@ func (t *Tree) prepareContents(ctx context.Context, c *creation) (content.Info, 
 	if !isUploaded {
 		contents, err = t.createContents(ctx, c.id, c.inode.Data, nil)
 	}
-	if errors.Is(err, errcode.OutcomeUnknown) {
-		// Whatever became of the contents, no inode refers to them.
-		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)
+	return contents, err
+}
+
+// resealContents brings the contents of the previous attempt under the current key. A second copy would be charged to the quota.
+func (t *Tree) resealContents(ctx context.Context, c *creation) (contents content.Info, err error) {
+	c.keyEpoch = t.volume.Keys().Epoch()
+	if err = t.contents.RekeyContent(ctx, c.id, c.keyEpoch, false, new(atomic.Int64)); err == nil {
+		contents, err = t.contents.StatContent(ctx, c.id)
+	}
+	if errors.Is(err, errcode.FileDeleted) {
+		return contents, content.ErrContentsReclaimed
+	} else if err != nil {
+		t.discardContents(c.id, c.sessionID)
 	}
 	return contents, err
 }
@@ -175,6 +191,10 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 		return Info{}, err
 	}
 	contents, err := t.prepareContents(ctx, c)
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		// Whatever became of the contents, no inode refers to them.
+		err = errcode.New(errcode.Unavailable, "the file was not created: %v", err)
+	}
 	if err != nil {
 		return Info{}, err
 	}
@@ -223,7 +243,7 @@ func (t *Tree) attemptCreation(ctx context.Context, c *creation) (Info, error) {
 	if err != nil {
 		switch {
 		case !mode.IsRegular():
-		case errors.Is(err, errcode.Exists), errors.Is(err, errContentsKeyRetired): // The shard or createInode deletes the contents.
+		case errors.Is(err, errcode.Exists), errors.Is(err, errContentsKeyRetired): // The shard deletes the contents, or the next attempt uses them.
 		case errors.Is(err, errCreatorReplaced): // Their commit may have restarted under the new session.
 			t.discardContents(c.id, t.volume.Client.GetLastSessionID())
 		default:
