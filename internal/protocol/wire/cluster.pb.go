@@ -804,10 +804,12 @@ type LiveSessions struct {
 	ServiceTimeNs int64 `protobuf:"varint,4,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	// Unless it is 0, the message is a difference from this version, and needs feature level 3: ids has only the sessions
 	// above that version's highest_id, and ended_ids those that have ended since, in any order.
-	BaseVersion   uint64   `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	EndedIds      []uint64 `protobuf:"varint,6,rep,packed,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseVersion uint64   `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	EndedIds    []uint64 `protobuf:"varint,6,rep,packed,name=ended_ids,json=endedIds,proto3" json:"ended_ids,omitempty"`
+	// Set from feature level 4 on. A shard then records the highest session whose outcomes it has dropped.
+	TracksDroppedSessions bool `protobuf:"varint,40,opt,name=tracks_dropped_sessions,json=tracksDroppedSessions,proto3" json:"tracks_dropped_sessions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LiveSessions) Reset() {
@@ -880,6 +882,13 @@ func (x *LiveSessions) GetEndedIds() []uint64 {
 		return x.EndedIds
 	}
 	return nil
+}
+
+func (x *LiveSessions) GetTracksDroppedSessions() bool {
+	if x != nil {
+		return x.TracksDroppedSessions
+	}
+	return false
 }
 
 // Volume is a directory tree with its own keys.
@@ -1768,7 +1777,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.blindfs.SessionR\asession\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xc1\x01\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xf9\x01\n" +
 	"\fLiveSessions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1776,7 +1785,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12&\n" +
 	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x1b\n" +
-	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\"\xff\x05\n" +
+	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\x126\n" +
+	"\x17tracks_dropped_sessions\x18( \x01(\bR\x15tracksDroppedSessions\"\xff\x05\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -33,6 +33,7 @@ func (l *shardLeader) copyLiveSessions(ctx context.Context) (bool, error) {
 	if err != nil || sessions == nil {
 		return false, err
 	}
+	sessions.TracksDroppedSessions = l.server.features.HasLevelWithoutWaiting(format.FeatureLevel4)
 	return false, l.proposeStep(ctx, kindSetLiveSessions, sessions)
 }
 

@@ -77,11 +77,16 @@ func applyEndSessions(tx kv.Writer, ids []uint64) {
 }
 
 func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
-	result := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{OpenSession: &peer.Name})
-	if result.err != nil {
-		return nil, result.err
+	for {
+		result := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{OpenSession: &peer.Name})
+		if result.err != nil {
+			return nil, result.err
+		}
+		// A recovery or promotion, which ends all sessions, can apply before the read.
+		if session, err := s.readSession(ctx, peer, result.sessionID); errcode.GetCode(err) != errcode.SessionExpired {
+			return session, err
+		}
 	}
-	return s.readSession(ctx, peer, result.sessionID)
 }
 
 func (s *service) handleCloseSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Empty, error) {

@@ -145,6 +145,9 @@ func SetLiveSessions(tx kv.Writer, sessions *wire.LiveSessions) error {
 		}
 	}
 	next.store(tx)
+	if sessions.TracksDroppedSessions {
+		trackDroppedSessions(tx, previous.highestID)
+	}
 
 	scanSessions(tx, prefixActive, previous.highestID, func(id uint64) bool {
 		candidates = append(candidates, id)

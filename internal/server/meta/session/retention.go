@@ -25,7 +25,10 @@ const (
 // retentionQueue describes the retained sessions, which have the numbers from first to end, exclusive.
 type retentionQueue struct{ first, end, byteCount uint64 }
 
-var retentionQueueKey = []byte{prefixRetentionQueue}
+var (
+	retentionQueueKey = []byte{prefixRetentionQueue}
+	highestDroppedKey = []byte{prefixHighestDropped}
+)
 
 func encodeIntegers(integers ...uint64) (encoded []byte) {
 	for _, integer := range integers {
@@ -49,6 +52,23 @@ func loadRetentionQueue(reader kv.Reader) retentionQueue {
 // isRetained reports whether a session has ended and none of its slots is deleted.
 func isRetained(reader kv.Reader, id uint64) bool {
 	return reader.Get(makeSessionKey(prefixRetained, id)) != nil
+}
+
+// hasFinalOutcomes reports whether a session has ended and the shard has every slot that it ever had. That includes a session that
+// began and ended between two copies of the live sessions without a slot here, as in an outage of the shard. It is not retained.
+func hasFinalOutcomes(reader kv.Reader, id uint64) bool {
+	if isRetained(reader, id) {
+		return true
+	}
+	highestDropped := reader.Get(highestDroppedKey)
+	return highestDropped != nil && id > decodeInteger(highestDropped, 0) && loadLiveSet(reader).isClosed(id)
+}
+
+// trackDroppedSessions starts the record that hasFinalOutcomes reads. Sessions up to highestID may have been dropped without one.
+func trackDroppedSessions(tx kv.Writer, highestID uint64) {
+	if tx.Get(highestDroppedKey) == nil {
+		tx.Set(highestDroppedKey, encodeIntegers(highestID))
+	}
 }
 
 // retainSessions adds the sessions that have ended at serviceTime, and drops some that have reached outcomeRetention.
@@ -92,6 +112,9 @@ func (q *retentionQueue) dropOldest(tx kv.Writer) {
 	byteCount := decodeInteger(tx.Get(key), 0)
 	if byteCount > retainedRecordBytes { // Otherwise it has no slots, or Forget will delete them.
 		deleteSlots(tx, id)
+	}
+	if highestDropped := tx.Get(highestDroppedKey); highestDropped != nil && id > decodeInteger(highestDropped, 0) {
+		tx.Set(highestDroppedKey, encodeIntegers(id))
 	}
 	q.first++
 	q.byteCount -= byteCount

@@ -2,6 +2,7 @@ package session
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,34 @@ func TestRetainedOutcomeIsExactOrUnknown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAbortAnswersForSessionThatShardNeverSawAlive(t *testing.T) {
+	runUpdate(t, func(tx kv.Writer) {
+		setLiveSessions := func(version, highestID uint64, serviceTime time.Duration, isTracking bool) {
+			require.NoError(t, SetLiveSessions(tx, &wire.LiveSessions{Version: version, HighestId: highestID, ServiceTimeNs: int64(serviceTime), TracksDroppedSessions: isTracking}))
+		}
+		requireOutcome := func(id uint64, isApplied bool) {
+			reply, err := Abort(tx, newOperation(id, 1))
+			require.NoError(t, err)
+			require.Equal(t, isApplied, reply.Applied)
+		}
+		requireUnknownOutcome := func(id uint64) {
+			_, err := Abort(tx, newOperation(id, 1))
+			require.ErrorIs(t, err, errcode.SessionExpired)
+		}
+		setLiveSessions(1, 1, 1, false)
+		requireUnknownOutcome(1)
+
+		Record(tx, newOperation(3, 1), nil)
+		setLiveSessions(2, 4, 1, true)
+		Forget(tx, 3)
+		requireUnknownOutcome(1)
+		requireOutcome(2, false)
+		requireOutcome(3, true)
+
+		setLiveSessions(3, 5, 1+outcomeRetention, true)
+		requireUnknownOutcome(3)
+		requireOutcome(4, false)
+	})
 }

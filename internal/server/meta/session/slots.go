@@ -16,6 +16,7 @@
 //	0x06 session      the session has ended and its slots are retained; their size, once Forget has counted it
 //	0x07 number       a retained session and the end of its retention, in the order of their ends
 //	0x08              the range of those numbers, and the sum of the sizes
+//	0x09              the highest ID of a session whose slots may have been dropped; absent below feature level 4
 package session
 
 import (
@@ -36,6 +37,7 @@ const (
 	prefixRetained
 	prefixRetentionOrder
 	prefixRetentionQueue
+	prefixHighestDropped
 )
 
 // State is what a shard knows about an operation. Every state but Pending is finished.
@@ -120,7 +122,7 @@ func Record(tx kv.Writer, operation *wire.OperationID, result []byte) {
 // Abort finishes an operation unless it has applied. It fails with SessionExpired if the outcome
 // is forgotten.
 func Abort(tx kv.Writer, operation *wire.OperationID) (*wire.AbortResponse, error) {
-	if Validate(operation) == nil && isRetained(tx, operation.Session) {
+	if Validate(operation) == nil && hasFinalOutcomes(tx, operation.Session) {
 		if state, result := readSlot(tx, operation); state != Superseded && state != Cloned {
 			return &wire.AbortResponse{Applied: state == Applied, SealedResult: result}, nil
 		}
