@@ -59,6 +59,7 @@ func TestPauseOfSlowLinkDoesNotMultiplyTheUpload(t *testing.T) {
 		"before the receipt keys": {0, 3 * time.Second, 1},
 		"connection survives":     {7 * time.Second, 6 * time.Second, 1},
 		"connection fails":        {time.Second, 12 * time.Second, 2}, // The closed connection still delivers its buffer.
+		"sample fails first":      {400 * time.Millisecond, 12 * time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,9 @@ const (
 	maxUploadSilence = 3 * timing.ProbeInterval
 	// maxUploadHold is how long it may hold a request that has arrived, unless the upload took longer.
 	maxUploadHold = 2 * timing.ProbeInterval
+	// maxLinkSilence is how long the server may be silent while samples fail too. It outlasts the silence that ends its
+	// connection, after which the caller sends one request again instead of copies.
+	maxLinkSilence = (failureTicks+transitTicks+maxCongestionTicks)*timing.Tick + timing.TransferPause
 
 	// SampleSize is two TLS records. A server reports progress once per record, so one that gets an equal share of
 	// the link does so before a sample has arrived.
@@ -102,7 +105,7 @@ func (u *Upload) RecordSample(duration time.Duration, hasFailed bool) {
 }
 
 func (u *Upload) isExplainedBySample(silence time.Duration) bool {
-	if u.hasSampleFailed && silence < 2*SampleTimeout { // The copies would probably fail too.
+	if u.hasSampleFailed && silence < maxLinkSilence { // The copies would probably fail too.
 		return true
 	}
 	copyDuration := u.sampleDuration * time.Duration(u.copySize/SampleSize)
