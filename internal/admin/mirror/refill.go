@@ -68,7 +68,7 @@ func (m *mirror) refillGroups(ctx context.Context, groups []uint32) error {
 
 func (m *mirror) refillRange(ctx context.Context, blocks *wire.FragmentRange) error {
 	err := m.standby.RunWithTimeout(ctx, func(ctx context.Context) error {
-		return m.standby.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}})
+		return m.standby.Storage().ProbeBlocks(ctx, &wire.GetRequest{Ranges: []*wire.FragmentRange{blocks}, IsMirror: acceptsMirrorGets(m.standby.Client)})
 	})
 	if !errcode.IsDamage(err) {
 		return err

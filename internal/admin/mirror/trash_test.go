@@ -1,7 +1,9 @@
 package mirror_test
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +11,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestMirrorIsNoReaderInFileAudit(t *testing.T) {
@@ -27,5 +33,53 @@ func TestMirrorIsNoReaderInFileAudit(t *testing.T) {
 			actions = append(actions, fmt.Sprint(record.Action, " ", record.SnapshotID))
 		}
 		require.ElementsMatch(t, []string{"create 0", "mirror 0"}, actions)
+	})
+}
+
+func TestTrashIsEvictedBesideMirror(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const fileCount = 12
+	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
+		ctx, volume, data := t.Context(), p.openDefault(east), make([]byte, 3<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+		putFile := func(prefix string, index int) error {
+			_, err := volume.Put(ctx, fmt.Sprint(prefix, index), bytes.NewReader(data), vfs.PutOptions{})
+			time.Sleep(5 * time.Second)
+			return err
+		}
+		countEntries := func() int {
+			entries, err := volume.ListTrash(ctx)
+			require.NoError(t, err)
+			return len(entries)
+		}
+		m := p.startMirror(east, p.west, mirror.Options{})
+		for index := range fileCount {
+			require.NoError(t, putFile("/old", index))
+		}
+		p.waitUntilMirrored(p.west)
+		for index := range fileCount {
+			require.NoError(t, volume.Remove(ctx, fmt.Sprint("/old", index)))
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, m.stop())
+
+		index := 0
+		for ; putFile("/new", index) == nil; index++ {
+		}
+		time.Sleep(2 * time.Minute)
+		require.Less(t, index, fileCount)
+		require.GreaterOrEqual(t, countEntries(), fileCount-3, "no eviction frees space while the mirror is down")
+
+		m = p.startMirror(east, p.west, mirror.Options{})
+		time.Sleep(time.Minute)
+		var err error
+		for ; index < fileCount && err == nil; index++ {
+			err = putFile("/new", index)
+		}
+		knownbug.ExpectFailure(t, "site4", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, m.stop())
 	})
 }

@@ -30,6 +30,8 @@ type TrashRecord struct {
 	AdditionIndex uint64
 	// PrecedesRecovery is set if a recovery may have lost a purge or a restore of the record.
 	PrecedesRecovery bool
+	// renamed has the sealed source of a regular file's last rename, if that is known.
+	renamed *wire.TrashRecord
 }
 
 // callTrashMethod calls the volume's shard, or fails with UnsupportedVersion if a metadata server may not know the trash.
@@ -101,6 +103,9 @@ func (t *Tree) openTrashRecord(ctx context.Context, sealed *wire.TrashRecord, vi
 		ID: sealed.Id, Parent: entry.parent, Entry: Entry{Name: entry.name}, WasReplaced: sealed.WasReplaced, Time: time.Unix(0, sealed.TimeNs),
 		ServiceTime: time.Duration(sealed.ServiceTimeNs), ChangeIndex: sealed.ChangeIndex, AdditionIndex: view.GetInode().GetAdditionIndex(),
 	}
+	if len(sealed.RenamedParent) > 0 {
+		record.renamed = &wire.TrashRecord{Parent: sealed.RenamedParent, Child: sealed.Child, SealedName: sealed.RenamedSealedName}
+	}
 	if err == nil {
 		record.Info, err = t.openChildInfo(ctx, child, view)
 	} else {
@@ -110,6 +115,14 @@ func (t *Tree) openTrashRecord(ctx context.Context, sealed *wire.TrashRecord, vi
 		record.Info, err = Info{ID: child, areContentsLost: true}, nil
 	}
 	return record, err
+}
+
+// OpenRenamedEntry returns the entry that the regular file of record had before its last rename.
+func (t *Tree) OpenRenamedEntry(ctx context.Context, record *TrashRecord) (RemovedEntry, error) {
+	if record.renamed == nil {
+		return RemovedEntry{}, nil
+	}
+	return t.openRemovedEntry(ctx, record.renamed.Parent, record.renamed.Child, record.renamed.SealedName)
 }
 
 // RestoreTrashRecord moves a record out of the trash, to an unused name. A directory is empty afterwards.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -20,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -298,5 +300,48 @@ func TestRekeyResealsTrash(t *testing.T) {
 		}
 		f.restorePath("/tree", "")
 		requireContents(t, f.Volume, "/tree/file", "data")
+	})
+}
+
+func TestEvictionForSpaceKeepsDirectories(t *testing.T) {
+	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 32 << 20 }}
+	runTrashTest(t, options, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", "text")
+		_, err := f.tree.CreateSnapshot(t.Context(), "first")
+		require.NoError(t, err)
+		require.NoError(t, f.Mkdir(t.Context(), "/closed", 0o755))
+		require.NoError(t, f.Rename(t.Context(), "/brief", "/closed/brief"))
+		data := generateData(4 << 20)
+		f.putFile("/large", data)
+		f.removePaths("/closed", "/large")
+		time.Sleep(trashDelay)
+		for index := 0; slices.Contains(f.listPaths(), "/large"); index++ {
+			f.putFile(fmt.Sprint("/live", index), data)
+		}
+		require.Equal(t, []string{"/closed", "/closed/brief"}, f.listPaths())
+	})
+}
+
+func TestAuditOmitsRefusedTrashPolicy(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		time.Sleep(trashDelay) // The cluster reaches its feature level.
+		volume := f.openSessionVolume()
+		var results []<-chan error
+		for index := range uint64(4) {
+			policy := &wire.TrashPolicy{Version: 1 + index/3*9, RetentionSeconds: 60, MaxRecordCount: 1 + index, MaxBlockCount: 1}
+			request := &wire.SetTrashPolicyRequest{Volume: uint64(volume.ID), Policy: policy, DeviceProof: volume.Client.SignDeviceProof(uint64(volume.ID))}
+			results = append(results, startCall(func() error {
+				return discardResult(session.Call(t.Context(), volume.Client, volume.Shard, wire.SetTrashPolicy, request))
+			}))
+		}
+		conflictCount := 0
+		for _, result := range results {
+			if err := <-result; err != nil {
+				require.ErrorIs(t, err, errcode.Conflict)
+				conflictCount++
+			}
+		}
+		require.Equal(t, 3, conflictCount)
+		knownbug.ExpectFailure(t, "dr11", func(t require.TestingT) { require.Len(t, f.listAuditDetails(wire.AuditEntry_SET_TRASH_POLICY), 1) })
 	})
 }

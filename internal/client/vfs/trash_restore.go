@@ -103,10 +103,11 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 	}
 	var selected []*namespace.TrashRecord
 	for index, record := range slices.Backward(records) {
-		if v.isLastRemoval(isSeen, record) && !isExcluded[record.Parent] && strings.HasPrefix(paths[index], prefix) && !record.Time.Before(since) {
+		isRequested := v.isLastRemoval(isSeen, record) && strings.HasPrefix(paths[index], prefix) && !record.Time.Before(since)
+		if isRequested && !isExcluded[record.Parent] {
 			selected = append(selected, record)
-		} else {
-			isExcluded[record.Info.ID] = true
+		} else if isExcluded[record.Info.ID] = true; isRequested {
+			result.SkippedCount++ // Another type of file has had the name of its directory since.
 		}
 	}
 	existing, err := v.listExistingSiblings(ctx, selected)
@@ -117,16 +118,29 @@ func (v *Volume) RestoreTrashBelow(ctx context.Context, directory string, since 
 }
 
 // redirectToExistingDirectories changes the Parent of each record whose removed directory, above or below prefix, has the
-// path of an existing one. paths has the path of each record.
+// path of an existing one, or else of one that was removed later. paths has the path of each record.
 func (v *Volume) redirectToExistingDirectories(ctx context.Context, records []*namespace.TrashRecord, paths []string, prefix string) error {
-	isRemoved, successors := map[format.FileID]bool{}, map[format.FileID]format.FileID{}
+	isRemoved, successors, newest := map[format.FileID]bool{}, map[format.FileID]format.FileID{}, map[directoryName]*namespace.TrashRecord{}
 	for index, record := range slices.Backward(records) {
 		if successor, exists := successors[record.Parent]; exists {
 			record.Parent = successor
 		}
 		isRemoved[record.Info.ID] = true
 		isRelevant := strings.HasPrefix(paths[index], prefix) || strings.HasPrefix(prefix, paths[index]+"/")
-		if !isRelevant || !record.Info.Mode.IsDir() || isRemoved[record.Parent] {
+		if !isRelevant {
+			continue
+		}
+		name := directoryName{record.Parent, v.GetNameFolding().Fold(record.Name)}
+		if newest[name] == nil {
+			newest[name] = record
+		}
+		if !record.Info.Mode.IsDir() {
+			continue
+		}
+		if restored := newest[name]; restored != record && restored.Info.Mode.IsDir() && !restored.WasReplaced {
+			successors[record.Info.ID] = restored.Info.ID
+		}
+		if isRemoved[record.Parent] {
 			continue
 		}
 		if info, err := v.tree.Lookup(ctx, record.Parent, record.Name); ignoreMissing(err) != nil {

@@ -250,3 +250,43 @@ func TestTrashNeedsFeatureLevel3(t *testing.T) {
 		f.requireErased(id)
 	})
 }
+
+func TestTrashRestoresTreeWhoseDirectoryWasRemovedTwice(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		for _, name := range []string{"acme/inner/one", "acme/two", "other/three"} {
+			f.putFile("/cases/"+name, "old")
+		}
+		time.Sleep(trashDelay) // No file looks like a rollback journal.
+		f.removePaths("/cases/acme", "/cases/other")
+		f.putFile("/cases/acme/two", "new")
+		require.NoError(t, f.Mkdir(t.Context(), "/cases/acme/inner", 0o755))
+		f.putFile("/cases/other", "a file")
+		time.Sleep(trashDelay)
+		f.removePaths("/cases/acme", "/cases/other")
+		result, err := f.RestoreTrashBelow(t.Context(), "/cases", time.Time{})
+		require.NoError(t, err)
+		requireContents(t, f.Volume, "/cases/acme/inner/one", "old")
+		requireContents(t, f.Volume, "/cases/acme/two", "new")
+		require.Equal(t, 1, result.SkippedCount, "a file has the name of the directory of /cases/other/three")
+	})
+}
+
+func TestVersionsIncludeSavesByRename(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		time.Sleep(trashDelay) // The cluster reaches its feature level.
+		f.putFile("/cases/brief", "1")
+		for _, contents := range []string{"22", "333"} {
+			f.putFile("/cases/new.tmp", contents)
+			require.NoError(t, f.Rename(t.Context(), "/cases/brief", "/old.tmp"))
+			require.NoError(t, f.Rename(t.Context(), "/cases/new.tmp", "/cases/brief"))
+			f.removePaths("/old.tmp")
+		}
+		versions, err := f.ListVersions(t.Context(), "/cases/brief")
+		require.NoError(t, err)
+		var sizes []int64
+		for _, version := range versions {
+			sizes = append(sizes, version.Size)
+		}
+		require.ElementsMatch(t, []int64{1, 2, 3}, sizes)
+	})
+}

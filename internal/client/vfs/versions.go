@@ -51,7 +51,8 @@ func (s *versionSet) addFile(info namespace.Info) *Version {
 }
 
 // ListVersions returns the regular files that filePath has now, in snapshots and in the trash: the current one, and then the
-// others by descending modification time. It fails with NotFound if there is none.
+// others by descending modification time. A trashed file counts also if filePath was the source of its last rename.
+// It fails with NotFound if there is none.
 func (v *Volume) ListVersions(ctx context.Context, filePath string) (_ []*Version, err error) {
 	defer wrapPathError(ctx, "list versions", filePath, &err)
 	set := versionSet{byKey: map[versionKey]*Version{}}
@@ -132,6 +133,17 @@ func (v *Volume) addTrashVersions(ctx context.Context, filePath string, set *ver
 		return nil
 	} else if err != nil {
 		return err
+	}
+	for _, record := range records { // Word renames the old version to a temporary name before it removes that.
+		entry, err := v.tree.OpenRenamedEntry(ctx, record)
+		if err != nil {
+			return err
+		}
+		if entry.Name != "" {
+			renamed := *record
+			renamed.Parent, renamed.Name = entry.Parent, entry.Name
+			records = append(records, &renamed)
+		}
 	}
 	isCandidate := func(record *namespace.TrashRecord) bool {
 		return record.Info.Mode.IsRegular() && v.GetNameFolding().AreEqual(record.Name, path.Base(directPath))

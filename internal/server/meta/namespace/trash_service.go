@@ -160,7 +160,7 @@ type recordScope int
 
 const (
 	allRecords recordScope = iota
-	// reclaimableRecords are those whose inodes no snapshot has.
+	// reclaimableRecords are those of the regular files that no snapshot has.
 	reclaimableRecords
 )
 
@@ -178,7 +178,7 @@ func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept f
 			more = len(records) == viewsPerLock
 			for _, record := range records {
 				file, blockCount := format.FileID(record.Child), uint64(0)
-				if nextID = record.Id + 1; scope == reclaimableRecords && t.isInSnapshot(file) {
+				if nextID = record.Id + 1; scope == reclaimableRecords && !t.canFreeBlocks(file) {
 					continue
 				}
 				recordCounts[file]++

@@ -43,10 +43,12 @@ func (t treeReader) getNewestSnapshotID() uint64 {
 	return fence.GetNewestID()
 }
 
-// isInSnapshot reports whether a snapshot has an inode that exists.
-func (t treeReader) isInSnapshot(file format.FileID) bool {
+// canFreeBlocks reports whether an inode that exists is a regular file that no snapshot has. The record of a directory frees
+// nothing, and its entries need it for their paths.
+func (t treeReader) canFreeBlocks(file format.FileID) bool {
 	newestID := t.getNewestSnapshotID()
-	return newestID != 0 && snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) < newestID
+	return t.findInode(file).GetType() == wire.Inode_FILE &&
+		(newestID == 0 || snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) >= newestID)
 }
 
 // setTrashBlockCount changes inode, which the caller stores, and the totals.
@@ -83,10 +85,10 @@ func RecountReclaimableTrash(tx kv.Writer, volume format.VolumeID) {
 	}
 }
 
-// retainedRange says that a snapshot has the inode of every record below endID.
+// retainedRange says that no record below endID can free blocks.
 type retainedRange struct{ snapshotID, endID uint64 }
 
-// findFirstReclaimableID returns a lower bound of the IDs of the records whose inodes no snapshot has. It continues the
+// findFirstReclaimableID returns a lower bound of the IDs of the records that can free blocks. It continues the
 // search of the previous call, so that a long one that outlasts its request is not repeated.
 func (s *service) findFirstReclaimableID(volume uint64) (_ uint64, err error) {
 	stored, _ := s.retainedRanges.Load(volume)
@@ -99,7 +101,7 @@ func (s *service) findFirstReclaimableID(volume uint64) (_ uint64, err error) {
 			records := t.scanTrash(max(retained.endID, t.loadTrashSummary().FirstId), viewsPerLock)
 			more = len(records) == viewsPerLock
 			for _, record := range records {
-				if !t.isInSnapshot(format.FileID(record.Child)) {
+				if t.canFreeBlocks(format.FileID(record.Child)) {
 					more = false
 					return
 				}
