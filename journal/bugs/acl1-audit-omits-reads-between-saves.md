@@ -8,4 +8,4 @@
 
 **Cost.** Feature level 4, and 16 bytes in those keys.
 
-**Test.** `TestFileAuditKeepsEveryNameOfFile`, which failed before.
+**Test.** `TestFileAuditKeepsEveryNameOfFile`. The script failed before the fix; this test was not run without it.

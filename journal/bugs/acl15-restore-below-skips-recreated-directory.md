@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTrashRestoresTreeWhoseDirectoryWasRemovedTwice`, which failed before.
+**Test.** `TestTrashRestoresTreeWhoseDirectoryWasRemovedTwice`. The script failed before the fix; this test was not run without it.

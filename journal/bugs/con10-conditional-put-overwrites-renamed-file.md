@@ -10,4 +10,4 @@ A rename can still overtake the commit itself, which another shard applies. Clos
 
 **Cost.** One more lookup for each conditional write.
 
-**Test.** `TestConditionalWriteSparesFileRenamedDuringUpload`, which failed before. `TestConditionalWriteSparesFileRenamedDuringCommit` shows the rest.
+**Test.** `TestConditionalWriteSparesFileRenamedDuringUpload`. The script failed before the fix; this test was not run without it. `TestConditionalWriteSparesFileRenamedDuringCommit` shows the rest.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestLockHolderSavesAgainAfterLostConnection`, which failed before.
+**Test.** `TestLockHolderSavesAgainAfterLostConnection`. The script failed before the fix; this test was not run without it.

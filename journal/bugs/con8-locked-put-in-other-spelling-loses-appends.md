@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestLockedPutInOtherSpellingIsInPlace`, which failed before.
+**Test.** `TestLockedPutInOtherSpellingIsInPlace`. The script failed before the fix; this test was not run without it.

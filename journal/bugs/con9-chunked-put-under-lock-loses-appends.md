@@ -8,4 +8,4 @@
 
 **Cost.** The upload of such a body starts after its first 32 MiB.
 
-**Test.** `TestChunkedPutUnderLock`, which failed before.
+**Test.** `TestChunkedPutUnderLock`. The script failed before the fix; this test was not run without it.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEvictionForSpaceKeepsDirectories`, which failed before.
+**Test.** `TestEvictionForSpaceKeepsDirectories`. The script failed before the fix; this test was not run without it.

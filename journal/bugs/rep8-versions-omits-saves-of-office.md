@@ -10,4 +10,4 @@ Rejected: a field of the inode. Every listing would carry it, and rekey, backup 
 
 **Cost.** Feature level 4, and one more read for each file in a listing of the trash.
 
-**Test.** `TestVersionsIncludeSavesByRename`, which failed before.
+**Test.** `TestVersionsIncludeSavesByRename`. The script failed before the fix; this test was not run without it.
