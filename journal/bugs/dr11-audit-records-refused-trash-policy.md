@@ -6,4 +6,4 @@
 
 **Open.** Recording afterwards could omit a change that has applied. No fix was run.
 
-**Test.** The one that is marked `dr11`, expected to fail.
+**Test.** `TestAuditOmitsRefusedTrashPolicy`, expected to fail.

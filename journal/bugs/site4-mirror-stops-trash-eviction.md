@@ -7,4 +7,4 @@
 **Open.** Ignoring hidden snapshots is not enough: while the standby is down, no eviction frees space, so the whole trash would be erased for nothing. The plan is to evict such entries last, and to count their blocks as pending
 until the hidden snapshot is dropped. It was drafted and never compiled.
 
-**Test.** The one that is marked `site4`, expected to fail.
+**Test.** `TestTrashIsEvictedBesideMirror`, expected to fail.

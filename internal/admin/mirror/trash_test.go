@@ -67,7 +67,8 @@ func TestTrashIsEvictedBesideMirror(t *testing.T) {
 		require.NoError(t, m.stop())
 
 		index := 0
-		for ; putFile("/new", index) == nil; index++ {
+		for putFile("/new", index) == nil {
+			index++
 		}
 		time.Sleep(2 * time.Minute)
 		require.Less(t, index, fileCount)
