@@ -153,7 +153,11 @@ func TestClusterAdministratorApprovesReleaseInOtherVolume(t *testing.T) {
 		reference := &wire.SnapshotReference{Volume: uint64(volume.GetID()), Name: info.Name, Id: info.Id}
 		info, err = session.CallCluster(ctx, f.alice.Client, wire.PlaceHold, &wire.PlaceHoldRequest{Snapshot: reference, Reason: "case"})
 		require.NoError(f, err)
-		for _, approver := range []*client.Client{f.alice, dialWithCertificate(f.cluster, keyring.AdministratorName, f.administrator.Config().Identity)} {
+		administrator, key := dialWithCertificate(f.cluster, keyring.AdministratorName, f.administrator.Config().Identity), f.administrator.Config().Identity.VerifyingKey()
+		_, err = session.CallCluster(ctx, administrator.Client, wire.ReleaseHold, &wire.ReleaseHoldRequest{Snapshot: reference, HoldId: info.Hold.Id, DeviceKey: key[:]})
+		require.ErrorIs(f, err, errcode.PermissionDenied, "a client of feature level 3 sends no proof")
+		require.ErrorContains(f, err, "upgrade this client")
+		for _, approver := range []*client.Client{f.alice, administrator} {
 			info, err = approver.ApproveRelease(ctx, reference, info.Hold.Id)
 			require.NoError(f, err)
 		}

@@ -92,6 +92,10 @@ func checkCertificateHolder(reader kv.Reader, request *wire.ReleaseHoldRequest, 
 	if isCreator || len(listEnabledEnrolments(reader, name)) > 0 {
 		return nil
 	}
+	if deviceKey == nil && len(request.DeviceKey) > 0 {
+		return errcode.New(errcode.PermissionDenied, "certificate %q can approve a release only with a proof of its identity, "+
+			"which clients send from feature level %d on; upgrade this client", name, format.FeatureLevel4)
+	}
 	return errcode.New(errcode.PermissionDenied, "certificate %q cannot approve a release, because one person could hold it and a member's device; "+
 		"it needs the name of an enrolled person, or the identity that 'cluster init' or 'recover' wrote for it", name)
 }
