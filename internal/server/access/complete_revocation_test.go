@@ -284,6 +284,9 @@ func TestEveryMethodEnforcesVolumeState(t *testing.T) {
 				for _, p := range listProbes(volume.Id) {
 					if p.lowest >= reader {
 						isAdmitted := state == "deleted" && (index == ownerIndex && slices.Contains(revocationMethods, p.methodName) || index != revokedIndex && p.methodName == "AddGrants")
+						if p.isLockRelease {
+							isAdmitted = state == "deleted" && reader+level(index-1) >= p.lowest // Members 1 to 3 are in the order of the levels.
+						}
 						err := p.send(c, c.session)
 						isDenied := errors.Is(err, errcode.PermissionDenied) || p.methodName == "GetVolume" && errors.Is(err, errcode.NotFound) && index != revokedIndex
 						assert.Equal(t, !isAdmitted, isDenied, "%s by member %d of a %s volume: %v", p.methodName, index, state, err)

@@ -74,6 +74,8 @@ type probe struct {
 	// usesSession is set if the request names a session, which must be the caller's.
 	usesSession bool
 	send        func(c *caller, session uint64) error
+	// isLockRelease is set for an UpdateLocks without locks, which a deleted volume admits.
+	isLockRelease bool
 }
 
 func newProbe[Request, Response any](method *rpc.Method[Request, Response], lowest level, request *Request) probe {
@@ -83,7 +85,7 @@ func newProbe[Request, Response any](method *rpc.Method[Request, Response], lowe
 }
 
 func newSessionProbe[Request, Response any](method *rpc.Method[Request, Response], lowest level, build func(*wire.OperationID) *Request) probe {
-	return probe{method.Name(), lowest, true, func(c *caller, session uint64) (err error) {
+	return probe{methodName: method.Name(), lowest: lowest, usesSession: true, send: func(c *caller, session uint64) (err error) {
 		ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
 		defer cancel()
 		request := build(&wire.OperationID{Session: session, Sequence: 1})
@@ -94,6 +96,14 @@ func newSessionProbe[Request, Response any](method *rpc.Method[Request, Response
 		}
 		return err
 	}}
+}
+
+func newLockReleaseProbe(lowest level, volume uint64, freeze bool) probe {
+	p := newSessionProbe(wire.UpdateLocks, lowest, func(id *wire.OperationID) *wire.UpdateLocksRequest {
+		return &wire.UpdateLocksRequest{Volume: volume, Operation: id, Freeze: freeze}
+	})
+	p.isLockRelease = true
+	return p
 }
 
 // signStatement returns an expired offer, or an enrolment without a recipient.
@@ -215,6 +225,8 @@ func listProbes(volume uint64) []probe {
 		newSessionProbe(wire.Unpin, reader, func(id operation) *wire.UnpinRequest {
 			return &wire.UnpinRequest{Volume: volume, Pin: &wire.PinID{Session: id.Session}}
 		}),
+		newLockReleaseProbe(reader, volume, false),
+		newLockReleaseProbe(writer, volume, true),
 		newSessionProbe(wire.UpdateLocks, reader, func(id operation) *wire.UpdateLocksRequest {
 			return &wire.UpdateLocksRequest{Volume: volume, Operation: id, SealedLocks: []byte{1}}
 		}),
