@@ -9,6 +9,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/keyring"
+	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/client/naming"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -17,6 +18,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 const matterName = "matter"
@@ -81,6 +85,46 @@ func TestAdministratorLosesFilesWithItsRole(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAdministratorLosesVolumeOpenedBeforeUpgrade(t *testing.T) {
+	maxLevel := uint32(format.FeatureLevel3)
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.Cluster.MaxFeatureLevel = new(maxLevel) }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, f := t.Context(), &firm{T: t, cluster: cluster, administrator: cluster.Dial("first", nil)}
+		require.NoError(t, f.administrator.CreateGroup(ctx, groupName))
+		f.alice = f.addToGroup("alice")
+		file := f.createMatter(wire.Role_WRITER)
+		openedBefore := f.openMatter(f.administrator)
+
+		maxLevel = format.FeatureLevel4
+		for _, node := range cluster.Meta {
+			node.Stop()
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		openedAfter := f.openMatter(cluster.Dial("restarted", nil))
+		require.NoError(t, f.alice.RemoveFromGroup(ctx, groupName, []string{keyring.AdministratorName}))
+		_, err := readFile(t, openedAfter, file)
+		require.ErrorIs(t, err, errcode.PermissionDenied)
+		_, err = readFile(t, openedBefore, file)
+		knownbug.ExpectFailure(t, "chk3", func(t require.TestingT) { require.ErrorIs(t, err, errcode.PermissionDenied) })
+	})
+}
+
+func TestWallEndsLocksOfAdministrator(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
+		file, volume := f.createMatter(wire.Role_WRITER), f.openMatter(f.administrator)
+		conflict, err := volume.SetLock(ctx, file, exclusive)
+		require.NoError(f, err)
+		require.Nil(f, conflict)
+		_, err = f.alice.Deny(ctx, matterName, keyring.AdministratorName)
+		require.NoError(f, err)
+		conflict, err = f.openMatter(f.alice).SetLock(ctx, file, exclusive)
+		require.NoError(f, err)
+		knownbug.ExpectFailure(f, "chk4", func(t require.TestingT) { require.Nil(t, conflict) })
+	})
 }
 
 func TestAdministratorThatIsReaderChangesNothing(t *testing.T) {
