@@ -76,3 +76,16 @@ func TestPauseOfSlowLinkDoesNotMultiplyTheUpload(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseAfterFirstSampleDoesNotMultiplyTheUpload(t *testing.T) {
+	const startDelay, pause = 1300 * time.Millisecond, 12 * time.Second
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		l, start := openLaptop(t, cluster, 1, 50*time.Millisecond), time.Now()
+		time.AfterFunc(startDelay, func() {
+			cluster.Net.Partition([]string{"laptop"}, []string{"storage1", "storage2", "storage3"})
+		})
+		time.AfterFunc(startDelay+pause, cluster.Net.Heal)
+		require.NoError(t, l.putFiles(t, 1, clienttest.NewRandomBytes(1, 1_000_000)))
+		knownbug.ExpectFailure(t, "pause1", func(t require.TestingT) { require.Less(t, time.Since(start)-pause, 20*time.Second) })
+	})
+}
