@@ -27,6 +27,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -403,5 +404,18 @@ func TestNextLeaderFinishesExposure(t *testing.T) {
 		for index := range volumeCount {
 			require.True(t, isRenewable(fmt.Sprint("matter", index)), index)
 		}
+	})
+}
+
+func TestDisablingCoversDeviceApprovedUnderOtherName(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		owner := f.inviteAndEnrol("olga", wire.Role_ADMIN)
+		secondDevice, _ := f.cluster.AddMember(owner, volumeName, "scanner", wire.Role_READER)
+		disableMember(f.T, f.operator, "olga")
+		f.requireRefused(owner)
+		f.requireShared(f.alice, f.bob) // The writer renews the key.
+
+		_, err := secondDevice.OpenVolume(f.Context(), volumeName)
+		knownbug.ExpectFailure(f, "wall1", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
