@@ -17,3 +17,5 @@ The price is that reads wait for that too, and not only writes. A device from `b
 A gate refused a request from a cached role that was too low, although a group can raise a role without an entry of the access log. That now counts as a cache miss.
 
 **Tests.** `TestGroupRaisesCachedRole`, and `TestVolumeAdministratorRevokesBeforeMembersAreAdmitted`, which replaces a test that expected the first option.
+
+**Open.** An administrator whose own revocation was lost can confirm the volume. `TestVolumeAdministratorWhoseRevocationWasLostCannotConfirm` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -163,5 +164,29 @@ func TestVolumeAdministratorUndeletesAfterPromotion(t *testing.T) {
 		volume := p.openVolume(device, simcluster.VolumeName)
 		require.Equal(t, expected, readTree(t, volume))
 		require.NoError(t, volume.WriteFile(ctx, "/later", nil, 0o644))
+	})
+}
+
+func TestVolumeAdministratorWhoseRevocationWasLostCannotConfirm(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		const name = simcluster.VolumeName
+		ctx, administrator := t.Context(), p.dial(p.east)
+		_, alice := p.east.AddMember(administrator, name, "alice", wire.Role_ADMIN)
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.killMirror(m)
+		require.NoError(t, administrator.Revoke(ctx, name, "alice", ""))
+		require.ErrorIs(t, p.openAs(p.east, alice), errcode.PermissionDenied)
+		p.east.CrashAll()
+		operator := p.dialOperator(p.west)
+		_, err := mirror.Promote(ctx, operator)
+		require.NoError(t, err)
+		require.Equal(t, []string{name}, p.confirmAs(*operator.Config()))
+
+		alice.Trust.Promotion.SiteEpoch = 1
+		device, err := p.redial(p.west, alice)
+		require.NoError(t, err)
+		isWritable, err := mirror.ConfirmVolume(ctx, device, name)
+		knownbug.ExpectFailure(t, "mirror1", func(t require.TestingT) { require.False(t, isWritable, "ConfirmVolume returned %v", err) })
 	})
 }
