@@ -14,3 +14,5 @@ Rejected:
 **Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period. So there is no copy of a file above 1 GiB, or without room: an overwrite must stay possible.
 
 **Test.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable`, `TestTrashCopyDoesNotPreventOverwrite` and `TestOverwriteKeepsOldContentsInTrash`.
+
+**Open.** `TestTrashCopyDoesNotPreventOverwrite/quota` marks the missing copy as a known bug.

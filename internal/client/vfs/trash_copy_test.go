@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -48,7 +49,11 @@ func TestTrashCopyDoesNotPreventOverwrite(t *testing.T) {
 				}
 				time.Sleep(trashDelay)
 				require.NoError(t, f.CopyToTrash(t.Context(), "/brief", requireStat(t, f.Volume, "/brief")))
-				require.Empty(t, f.listEntries())
+				entries := f.listEntries()
+				if name == "quota" {
+					knownbug.ExpectFailure(t, "win8", func(t require.TestingT) { require.Len(t, entries, 1) })
+				}
+				require.Empty(t, entries)
 			})
 		})
 	}
