@@ -20,3 +20,5 @@ they never copied it. Storing the true time with a marker would leave rclone's o
 [a write through a hidden link](api2-rclone-writes-through-link.md).
 
 **Tests.** `internal/frontend/dav/known_bugs_test.go` and `TestLockHolderSavesUnchangedFileOfALargeTree` are expected to fail.
+
+**Open.** `TestRcloneRetryKeepsWriteOfOtherClient` is expected to fail for dav1.

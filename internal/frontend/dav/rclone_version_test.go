@@ -120,3 +120,16 @@ func TestWriteThatRcloneRetryReplacesIsRestorable(t *testing.T) {
 		}
 	})
 }
+
+func TestRcloneRetryKeepsWriteOfOtherClient(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/brief", "TODO", "User-Agent", rcloneAgent)
+		s.appendOutsideWebDAV("/brief", " comment")
+		require.False(s, s.verifyAsRclone("/brief", "TODO"))
+		s.requireContent("/brief", "TODO comment")
+		s.listForRclone(http.StatusMultiStatus, owncloudQuery)
+		<-s.startRequest("PUT", "/brief", strings.NewReader("TODO"), "User-Agent", rcloneAgent)
+		contents := s.readIfExists("/brief")
+		knownbug.ExpectFailure(t, "dav1", func(t require.TestingT) { require.Equal(t, "TODO comment", contents) })
+	})
+}
