@@ -52,3 +52,5 @@ because it resubmits other bytes after a short count than it first sent.
 
 **Tests.** `TestUntracedCallersOfDefaultMount`, `TestSubmittedWrites`, `TestTraceEnvironmentDecidesWhetherAMountStarts`, `testRenameWithoutReplacement`. Nothing has run under Yama.
 Expected to fail, with the flag: `TestUntracedCallsMatchTracedOnes`.
+
+`TestUntracedCallsWorkUntilForeignChange/VectoredAppendDuringAppend` marks the short count of known12 as a known bug.

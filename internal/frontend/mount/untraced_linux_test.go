@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -237,6 +238,7 @@ func testVectoredAppendCountsContiguousPrefix(f *fixture, pager *mountProcess) {
 	require.NoError(f, err)
 	require.Equal(f, bufferCount, byteCount)
 	f.requireContents("log", repeatByte('a', byteCount)+"b")
+	knownbug.ExpectFailure(f, "known12", func(t require.TestingT) { require.Equal(t, bufferCount+1, byteCount) })
 }
 
 // The bytes that a call reports precede or follow all of the other client's, and it changes no others.
