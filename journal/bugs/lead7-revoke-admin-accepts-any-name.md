@@ -18,3 +18,4 @@ Requiring a lease instead would stop administrators' reads in every outage of th
 
 Administrators now need the lease too, so such a server stops serving them after 5 s, as it does members (`TestCutOffServerRefusesRevokedAdministrator`).
 The rescue commands have no fix: they exist for a server without a quorum, which cannot tell an outage from a partition behind which a revocation was committed.
+`TestCutOffServerRefusesForceRejoinOfRevokedAdministrator` is expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -52,6 +53,25 @@ func TestRevokedAdministratorCannotForceRejoin(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCutOffServerRefusesForceRejoinOfRevokedAdministrator(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		admin, cutOff, majority := cluster.Dial("admin", nil), cluster.Meta[2], cluster.Meta[:2]
+		pool := rpc.NewPool(cluster.Net.NewHost("revoked", rpc.Peer{Role: rpc.RoleClient, Name: "revoked"}))
+		defer pool.Close()
+		time.Sleep(5 * time.Second)
+		cluster.Net.Partition([]string{cutOff.Name}, append(listNodeNames(majority), append(listNodeNames(cluster.Storage), "admin")...))
+		time.Sleep(20 * time.Second) // The majority has elected its leaders.
+		_, err := metaclient.Call(t.Context(), admin.Meta(), format.ClusterGroup, wire.RevokeAdministrator, &wire.RevokeAdministratorRequest{Name: "revoked"})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		_, err = wire.GetConsensusStatus.Call(t.Context(), pool, majority[0].GetAddress(), &wire.Empty{})
+		require.ErrorIs(t, err, errcode.PermissionDenied)
+
+		_, err = wire.ForceRejoin.Call(t.Context(), pool, cutOff.GetAddress(), &wire.ForceRejoinRequest{LostMembers: listNodeNames(majority)})
+		knownbug.ExpectFailure(t, "lead7", func(t require.TestingT) { require.Error(t, err) })
+	})
 }
 
 func TestAdministratorWhoseRevocationWasLostCannotConfirm(t *testing.T) {
