@@ -14,11 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -78,6 +81,39 @@ func TestFileAuditOutlivesFilesAndMembers(t *testing.T) {
 		require.Empty(f, f.readFileAudit(vfs.FileAuditFilter{Path: "/close"}, actions...))
 		_, err = alice.ReadFileAudit(ctx, vfs.FileAuditFilter{})
 		require.ErrorIs(f, err, errcode.PermissionDenied)
+	})
+}
+
+func TestRekeyResealsRemovedNamesInFileAudit(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, paths := f.Context(), f.openPaths(f.administrator)
+		volume, err := f.administrator.Client.OpenVolume(ctx, volumeName)
+		require.NoError(f, err)
+		require.NoError(f, paths.WriteFile(ctx, "/brief", nil, 0o644))
+		require.NoError(f, paths.Remove(ctx, "/brief"))
+		readSealedNames := func() (sealedNames [][]byte) {
+			request := &wire.ReadFileAuditRequest{Volume: uint64(volume.ID), DeviceProof: f.administrator.SignDeviceProof(uint64(volume.ID))}
+			response, err := session.Call(ctx, f.administrator.Client, volume.Shard, wire.ReadFileAudit, request)
+			require.NoError(f, err)
+			for _, batch := range response.Batches {
+				for _, record := range batch.Records {
+					if record.Action == wire.FileAuditRecord_REMOVE {
+						sealedNames = append(sealedNames, record.SealedName)
+					}
+				}
+			}
+			return sealedNames
+		}
+		oldNames := readSealedNames()
+		require.Len(f, oldNames, 1)
+		require.NotEmpty(f, oldNames[0])
+		require.NoError(f, f.administrator.RotateKey(ctx, volumeName))
+		epoch, err := openVolume(f.T, f.administrator).Rekey(ctx, &namespace.RekeyProgress{})
+		require.NoError(f, err)
+		require.Greater(f, epoch, uint32(1))
+
+		newNames := readSealedNames()
+		knownbug.ExpectFailure(f, "audit2-names", func(t require.TestingT) { require.NotContains(t, newNames, oldNames[0]) })
 	})
 }
 
