@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -40,6 +42,26 @@ func TestCopyIsOrderedWithMutationsOfItsSource(t *testing.T) {
 				require.NotEqual(t, newErr == nil, archiveErr == nil, "the copy has the file twice or not at all: %s after %v", mutation[0], delay)
 			}
 		}
+	})
+}
+
+func TestCopyOfDirectoryDoesNotBlockSaveInItsSource(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		const fileCount = 30 // Each takes the distant server several round trips.
+		near.requireStatus(http.StatusCreated, "MKCOL", "/source", "")
+		for index := range fileCount {
+			require.NoError(t, near.volume.WriteFile(t.Context(), "/source/"+strconv.Itoa(index), []byte("old"), 0o644))
+		}
+		copyStatus := distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+		for _, err := near.volume.Stat(t.Context(), "/copy"); err != nil; _, err = near.volume.Stat(t.Context(), "/copy") {
+			require.Empty(t, copyStatus)
+			time.Sleep(distantDelay)
+		}
+		start := time.Now()
+		near.requireStatus(http.StatusNoContent, "PUT", "/source/0", "new")
+		saveDuration := time.Since(start)
+		require.Equal(t, http.StatusCreated, <-copyStatus)
+		knownbug.ExpectFailure(t, "con6", func(t require.TestingT) { require.Less(t, saveDuration, 5*time.Second) })
 	})
 }
 
