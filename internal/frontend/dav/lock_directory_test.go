@@ -3,10 +3,12 @@ package dav
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -96,5 +98,27 @@ func TestFileBeyondTheRecordOfADirectoryLockNeedsItsTag(t *testing.T) {
 		s.requireStatus(http.StatusNoContent, "DELETE", "/0000", "", "If", token) // This frees a record.
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token, "If-Match", s.getTag(lastPath))
 		s.requireStatus(http.StatusNoContent, "PUT", lastPath, "edit", "If", token)
+	})
+}
+
+// Shared locks on one directory each have their own record, like locks on different directories.
+func TestLocksOnLargeDirectoryLeaveRoomForOtherLocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithSimulatedServer(t, func(s *testServer) {
+		const directoryLockCount, fileLockCount = 16, 100
+		s.requireStatus(http.StatusCreated, "MKCOL", "/tree", "")
+		for index := range maxRecordedFiles {
+			require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprint("/tree/", index), nil, 0o644))
+		}
+		sharedLockInfo, status := strings.Replace(lockInfo, "exclusive", "shared", 1), http.StatusOK
+		for index := 0; index < directoryLockCount+fileLockCount && status != http.StatusInsufficientStorage; index++ {
+			path := "/tree"
+			if index >= directoryLockCount {
+				path = fmt.Sprint("/brief", index)
+			}
+			status = <-s.startRequest("LOCK", path, strings.NewReader(sharedLockInfo))
+			require.Contains(s, []int{http.StatusOK, http.StatusCreated, http.StatusInsufficientStorage}, status)
+		}
+		knownbug.ExpectFailure(t, "con7", func(t require.TestingT) { require.NotEqual(t, http.StatusInsufficientStorage, status) })
 	})
 }
