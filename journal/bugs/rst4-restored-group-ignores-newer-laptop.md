@@ -11,3 +11,5 @@
 **Cost.** A direct grant that lacks such a device is named only by that person's next `person approve`, and repaired by `member grant --person`.
 
 **Test.** `TestSyncNamesDeviceOutsideItsPersonsGroup`.
+
+**Open.** `TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember` is expected to fail for the direct grant (rst4-direct).

@@ -2,13 +2,17 @@ package access_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -102,5 +106,46 @@ func TestRestoredVolumeNamesGroupKeyThatIsMissing(t *testing.T) {
 		}).OpenVolume(ctx, matterName)
 		require.ErrorIs(f, err, errcode.PermissionDenied)
 		require.ErrorContains(f, err, "rekey --rotate")
+	})
+}
+
+func TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		require.NoError(f, f.administrator.CreateVolume(ctx, matterName))
+		require.NoError(f, f.administrator.GrantPerson(ctx, matterName, "bob", wire.Role_WRITER))
+		stream := bytes.NewReader(f.writeBackup(matterName))
+		desktop, _ := f.cluster.AddPersonDevice(f.bob, "bob", "desktop")
+		f.openMatter(desktop)
+		var people bytes.Buffer
+		_, err := backup.WritePeople(ctx, f.operator, &people)
+		require.NoError(f, err)
+
+		target := simcluster.Start(f.T, simcluster.Options{})
+		dialTarget := func(host string, device *client.Client) *client.Client {
+			return target.Dial(host+"-unused", func(config *client.Config) {
+				key := device.Config().Identity.VerifyingKey()
+				config.Identity, config.Trust, config.Network = device.Config().Identity, device.Config().Trust, target.Net.NewHost(host, rpc.NewMemberPeer(key[:]))
+			})
+		}
+		keys := f.administrator.Config()
+		administrator := target.Dial("first", func(config *client.Config) { config.Identity, config.Trust = keys.Identity, keys.Trust })
+		for _, restored := range []io.Reader{&people, stream} {
+			_, err = backup.Restore(ctx, administrator, restored)
+			require.NoError(f, err)
+		}
+		confirmErr := backup.ConfirmMembers(ctx, administrator, matterName, func([]*wire.Approval) error { return nil })
+		f.openMatter(dialTarget("bob", f.bob))
+
+		rows, err := member.ParseDirectory(strings.NewReader("person,group\nbob,team"))
+		require.NoError(f, err)
+		_, remainder, err := administrator.PlanSync(ctx, rows, member.SyncOptions{})
+		require.NoError(f, err)
+		_, openErr := dialTarget("desktop", desktop).OpenVolume(ctx, matterName)
+		knownbug.ExpectFailure(f, "rst4-direct", func(t require.TestingT) {
+			if openErr != nil {
+				require.ErrorContains(t, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
+			}
+		})
 	})
 }
