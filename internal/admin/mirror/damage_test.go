@@ -57,7 +57,7 @@ func TestUnreadableBlocksStopNoOtherFile(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, volume.WriteFile(ctx, "/intact", []byte("intact"), 0o644))
 		p.mirrorOnce(p.east, p.west)
-		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "the standby's copy differs")
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "is known to have every block")
 
 		p.promote(p.west)
 		volume = p.openDefault(p.west)

@@ -1,6 +1,7 @@
 package mirror
 
-// Rounds copy only changes, so the blocks of which the standby has lost every copy are fetched from the primary here.
+// Rounds copy only changes, so the blocks of which the standby has no copy are fetched from the primary here. The standby has
+// lost them, or the primary could not read them during their round.
 
 import (
 	"context"
@@ -77,9 +78,7 @@ func (m *mirror) refillRange(ctx context.Context, blocks *wire.FragmentRange) er
 		return err
 	}
 	window := &wire.BackupWindow{File: blocks.File, Extents: []*wire.Extent{{FirstBlock: blocks.FirstBlock, BlockCount: blocks.BlockCount, WriteId: blocks.WriteId}}}
-	if err := backup.FetchWindow(ctx, m.primary, blocks.Volume, window, acceptsMirrorGets(m.primary.Client)); errcode.IsDamage(err) {
-		return nil
-	} else if err != nil {
+	if _, err := fetchReadableBlocks(ctx, m.primary, blocks.Volume, window, errcode.IsDamage); err != nil || len(window.Extents) == 0 {
 		return err
 	}
 	operation, err := m.standby.BeginOperation(ctx, format.GetFileShard(format.FileID(blocks.File), m.standby.ShardCount()), func(context.Context, uint64) error { return nil })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -40,12 +41,12 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 		if err := f.limits.bandwidth.WaitN(ctx, blockCount*format.SealedBlockSize); err != nil {
 			return err
 		}
-		if err = f.fetchWindow(ctx, window); isLost(err) {
-			lost, err = f.fetchReadableBlocks(ctx, window)
-		}
-		if err != nil {
+		if lost, err = fetchReadableBlocks(ctx, f.source, f.target.Volume, window, isLost); err != nil {
 			return err
 		}
+	}
+	if len(lost) > 0 { // They keep their write IDs, so the standby reports them as missing, and refillRange can copy them.
+		f.logger.Error("the primary cannot read blocks of a file, which the standby lacks until it can; run 'blindfs fsck'", "file", f.file, "first_block", lost[0].FirstBlock, "block_count", countBlocks(lost))
 	}
 	operation, err := f.standby.BeginOperation(ctx, f.getShard(f.standby), f.checkSession)
 	if err != nil {
@@ -73,27 +74,27 @@ func isLost(err error) bool {
 	return errcode.IsDamage(err) && !errors.Is(err, replica.ErrReplicaUnreachable)
 }
 
-// fetchReadableBlocks reduces window to the blocks that the source can read, and returns extents for the others. Those have
-// a write ID that no server stores, so the standby reports them as missing, and each later comparison finds the difference.
-func (f *fileCopy) fetchReadableBlocks(ctx context.Context, window *wire.BackupWindow) (lost []*wire.Extent, err error) {
-	extents, writeID := window.Extents, format.NewWriteID()
+// fetchReadableBlocks reduces window to the blocks that source can read, and returns extents for those whose errors isUnreadable accepts.
+func fetchReadableBlocks(ctx context.Context, source *client.Client, volume uint64, window *wire.BackupWindow, isUnreadable func(error) bool) (lost []*wire.Extent, err error) {
+	isMirror := acceptsMirrorGets(source.Client)
+	if err := backup.FetchWindow(ctx, source, volume, window, isMirror); !isUnreadable(err) {
+		return nil, err
+	}
+	extents := window.Extents
 	window.Extents, window.SealedBlocks = nil, nil
 	for _, extent := range extents {
 		for offset := range uint64(extent.BlockCount) {
 			block := extent.FirstBlock + offset
 			single := &wire.BackupWindow{File: window.File, Extents: appendBlocks(nil, extent, block, 1)}
-			switch err := f.fetchWindow(ctx, single); {
+			switch err := backup.FetchWindow(ctx, source, volume, single, isMirror); {
 			case err == nil:
 				window.Extents, window.SealedBlocks = appendBlocks(window.Extents, extent, block, 1), append(window.SealedBlocks, single.SealedBlocks...)
-			case isLost(err):
-				lost = appendBlocks(lost, &wire.Extent{WriteId: writeID[:], KeyEpoch: extent.KeyEpoch}, block, 1)
+			case isUnreadable(err):
+				lost = appendBlocks(lost, extent, block, 1)
 			default:
 				return nil, err
 			}
 		}
-	}
-	if len(lost) > 0 {
-		f.logger.Error("the primary cannot read blocks of a file, which the standby gets as missing; run 'blindfs fsck'", "file", f.file, "first_block", lost[0].FirstBlock, "block_count", countBlocks(lost))
 	}
 	return lost, nil
 }
@@ -167,8 +168,4 @@ func (f *fileCopy) resolveExtents(ctx context.Context, extents []*wire.Extent) (
 // acceptsMirrorGets reports whether every storage server of a cluster is known to support wire.GetRequest.IsMirror.
 func acceptsMirrorGets(c *session.Client) bool {
 	return c.Meta().GetCachedCluster().GetPlacement().GetFeatureLevel() >= format.FeatureLevel4
-}
-
-func (f *fileCopy) fetchWindow(ctx context.Context, window *wire.BackupWindow) error {
-	return backup.FetchWindow(ctx, f.source, f.target.Volume, window, acceptsMirrorGets(f.source.Client))
 }
