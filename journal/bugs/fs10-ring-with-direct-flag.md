@@ -11,7 +11,7 @@ failed, and one timed out with its mount stopped, after which the test process c
 
 | Request | Result | Why |
 | --- | --- | --- |
-| With `O_DIRECT` | Served until a short count, as on Linux 6.1 | ext4 loses the offset too, so programs pass explicit ones. |
+| With `O_DIRECT` | Served until a short count, as on Linux 6.1 | ext4 loses the offset too, so programs pass explicit ones. That was wrong for [extensions](lim1-direct-ring-extension-overwritten.md). |
 | An append through a write-only descriptor | Served | Its offset is the kernel's size. |
 | A write by a thread that is no worker of `io_uring` | Served | `io_write` passes each write without `O_DIRECT` to a worker, and `PF_IO_WORKER` is public. |
 | A read by a process whose mappings show no ring | Served | |

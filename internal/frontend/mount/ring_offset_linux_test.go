@@ -1,11 +1,15 @@
 package mount_test
 
 import (
+	"encoding/binary"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -31,6 +35,8 @@ func TestRingOffsets(t *testing.T) {
 				f.runCase("FirstCallAfterRead", testFirstRingCallAfterRead)
 			} else {
 				f.runCase("RefusalWithoutDirectFlag", testRingIsRefusedWithoutDirectFlag)
+				f.runCase("DirectExtension", testDirectRingExtensionIsNotOverwritten)
+				f.runCase("LinkedRead", testLinkedRingReadIsRefused)
 			}
 			f.runCase("RefusalAtStaleSize", testRingRefusalKeepsAppendedData)
 			f.runCase("DirectExplicitOffsets", func(f *fixture) { testRingRepeatsExplicitOffset(f, unix.O_DIRECT) })
@@ -82,6 +88,56 @@ func testRingIsRefusedWithoutDirectFlag(f *fixture) {
 	f.requireWholeCall(unix.Pwrite, file, []byte("C"), 0)
 	require.NoError(f, file.Sync())
 	f.requireContents("file", "Contents")
+}
+
+// The test is for a kernel that never advances the offset.
+func testDirectRingExtensionIsNotOverwritten(f *fixture) {
+	write := newRingCall(ringWriteOpcode)
+	for _, size := range []int{3, 5 * requestSize / 2} {
+		file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE|os.O_TRUNC|unix.O_DIRECT)
+		f.writeString(file, "header")
+		expected := "header" + runAtCurrentOffset(f, ringWriteOpcode, file, []byte(repeatByte('a', size))) + "tail"
+		for _, tail := range []string{"TAIL", "tail"} { // No descriptor is at this offset, so it is explicit.
+			f.requireWholeCall(write, file, []byte(tail), int64(len("header")+size))
+		}
+		_, err := write(int(file.Fd()), []byte("ring"), -1)
+		require.ErrorIs(f, err, unix.ESTALE)
+		_, err = file.WriteString("plain")
+		require.ErrorIs(f, err, unix.ESTALE)
+		f.writeAt(file, "a", int64(len("header")))
+		require.NoError(f, file.Sync())
+		f.requireContents("file", expected)
+	}
+}
+
+// The test is for a kernel that never advances the offset. The thread sends the read after its write to event.
+func testLinkedRingReadIsRefused(f *fixture) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f.writeFile(f.onA("file"), "contents")
+	file := f.openFile(f.onA("file"), os.O_RDONLY)
+	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	require.NoError(f, err)
+	defer unix.Close(event)
+	buffer, err := unix.Mmap(-1, 0, 4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(f, err)
+	f.Cleanup(func() { require.NoError(f, unix.Munmap(buffer)) })
+	const pollOpcode, linkFlag, hardLinkFlag, closeOpcode = 6, 4, 8, 19
+	var pipe [2]int
+	require.NoError(f, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	defer unix.Close(pipe[0])
+	f.submitRingOperations(
+		ringOperation{opcode: pollOpcode, sqeFlags: linkFlag, descriptor: int32(event), flags: unix.POLLIN},
+		ringOperation{opcode: ringReadOpcode, sqeFlags: hardLinkFlag, descriptor: int32(file.Fd()), offset: math.MaxUint64, address: uint64(uintptr(unsafe.Pointer(&buffer[0]))), count: 4},
+		ringOperation{opcode: closeOpcode, descriptor: int32(pipe[1])},
+	)
+	_, err = unix.Write(event, binary.NativeEndian.AppendUint64(nil, 1))
+	require.NoError(f, err)
+	waitUntil(f.T, "the ring has closed the pipe", func() bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(pipe[0]), Events: unix.POLLIN}}, 0)
+		return readyCount == 1
+	})
+	require.Equal(f, make([]byte, 4), buffer)
 }
 
 // The mount cannot tell this caller's read(2) from its reads through io_uring.
@@ -146,7 +202,8 @@ func testRingRefusalKeepsAppendedData(f *fixture) {
 }
 
 func testRingRepeatsExplicitOffset(f *fixture, openFlags int) {
-	file := f.openFile(f.onA("file"), os.O_RDWR|os.O_CREATE|openFlags)
+	f.writeFile(f.onA("file"), "...")
+	file := f.openFile(f.onA("file"), os.O_RDWR|openFlags)
 	for _, record := range []string{"one", "two", "six"} {
 		buffer := make([]byte, len(record))
 		_, err := newRingCall(ringWriteOpcode)(int(file.Fd()), []byte(record), 0)

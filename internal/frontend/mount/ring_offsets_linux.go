@@ -6,6 +6,9 @@ package mount
 //   - With O_DIRECT, those of io_uring after a short count. ext4 loses the offset too, so programs pass explicit ones.
 //   - Without O_DIRECT, those of io_uring, unless they append through a write-only descriptor.
 //   - Without O_DIRECT, a read that may be one of io_uring, unless it starts past the start of each earlier such read.
+//
+// ext4 does advance the offset of a write with O_DIRECT that extends the file. So on a kernel that never advances it, the mount
+// also refuses a write, traced or not, that may use the descriptor's offset where such an extension may have started.
 
 import (
 	"context"
@@ -37,8 +40,13 @@ func getRequestSource(request caller.DataRequest, call caller.DataCall) requestS
 	case request.IsWrite && request.OpenFlags&unix.O_DIRECT == 0: // io_uring passes each such write to a worker.
 		return sourceNotRing
 	}
-	if maps, isKnown := readMaps(request.ThreadID); isKnown && !strings.Contains(maps, "[io_uring]") {
+	maps, isKnown := readMaps(request.ThreadID)
+	if isKnown && !strings.Contains(maps, "[io_uring]") {
 		return sourceNotRing
+	}
+	// A thread runs a linked operation in any call, or outside one. A plain read would have been traced.
+	if isKnown && call.Number != unix.SYS_IO_SUBMIT && caller.IsCallReadable(request.ThreadID) {
+		return sourceRing
 	}
 	return sourceUnknown
 }
@@ -51,6 +59,8 @@ type offsetHistory struct {
 	mutex sync.Mutex
 	// minReadOffset is past the start of each admitted read of sourceUnknown without O_DIRECT.
 	minReadOffset uint64
+	// The offset of each admitted extension with O_DIRECT is at least extensionStart, and less than extensionEnd.
+	extensionStart, extensionEnd uint64
 }
 
 // needsCheck is false if the offset of every request with openFlags is right.
@@ -70,6 +80,31 @@ func (h *offsetHistory) admitRequest(request caller.DataRequest, source requestS
 	}
 	h.minReadOffset = request.Offset + 1
 	return true
+}
+
+// admitDirectWrite reports whether a write with O_DIRECT that io_uring may have sent has the right offset.
+func (h *offsetHistory) admitDirectWrite(request caller.DataRequest, isExtension bool) bool {
+	h.mutex.Lock()
+	mayRepeatOffset := h.mayHaveExtendedAtLocked(request.Offset)
+	if isExtension {
+		if h.extensionEnd == 0 || request.Offset < h.extensionStart {
+			h.extensionStart = request.Offset
+		}
+		h.extensionEnd = max(h.extensionEnd, request.Offset+1)
+	}
+	h.mutex.Unlock()
+	return !mayRepeatOffset || !request.MayUseDescriptorOffset()
+}
+
+// admitTracedWrite reports whether a traced write has the right offset.
+func (h *offsetHistory) admitTracedWrite(call caller.DataCall) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return call.IsAppend || call.HasOffsetArgument() || !h.mayHaveExtendedAtLocked(call.Offset)
+}
+
+func (h *offsetHistory) mayHaveExtendedAtLocked(offset uint64) bool {
+	return h.extensionStart <= offset && offset < h.extensionEnd
 }
 
 // recordShortCall precedes a reply after which the call of request has transferred only some of its bytes.

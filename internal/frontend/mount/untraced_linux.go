@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
@@ -51,9 +52,13 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened 
 		return errUntraced
 	}
 	// An append has the kernel's size as its offset, and only a read could use the offset that it fails to advance.
-	isAppend := mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 && !opened.isReadWrite
-	if request := describeWrite(opened, in); !isAppend && opened.offsets.needsCheck(ctx, &f.ringOffsets, in.Flags) &&
+	request, isAppend := describeWrite(opened, in), mayBeAtEnd && in.Flags&syscall.O_APPEND != 0
+	if (!isAppend || opened.isReadWrite) && opened.offsets.needsCheck(ctx, &f.ringOffsets, in.Flags) &&
 		!opened.offsets.admitRequest(request, getRequestSource(request, call)) {
+		return errUntraced
+	}
+	if !isAppend && in.Flags&unix.O_DIRECT != 0 && !f.ringOffsets.areAdvanced(ctx, 0) && getRequestSource(request, call) != sourceNotRing &&
+		!opened.offsets.admitDirectWrite(request, in.Offset+uint64(len(data)) > file.kernel.getMinimumSize()) {
 		return errUntraced
 	}
 	if in.Flags&syscall.O_APPEND != 0 && f.mayBeFull(in.Size) { // A foreign append before the next request would tear the record.

@@ -186,10 +186,19 @@ func testCallsAfterForeignChange(f *fixture, read, write positionalCall) {
 	}
 }
 
+// seekPastWrites lets the mount tell the explicit offsets of later writes from the offsets of files.
+func (f *fixture) seekPastWrites(files ...*os.File) {
+	for _, file := range files {
+		_, err := file.Seek(1<<30, io.SeekStart)
+		require.NoError(f, err)
+	}
+}
+
 // testLargeCallsAreWhole extends a file, overwrites it, and appends to it.
 func testLargeCallsAreWhole(f *fixture, read, write positionalCall) {
 	const size = 5*requestSize/2 + 1
-	a, _ := f.openOnBothMounts("file")
+	a, b := f.openOnBothMounts("file")
+	f.seekPastWrites(a, b)
 	data, buffer := newRandomBytes(2*size), make([]byte, 2*size)
 	f.requireWholeCall(write, a, data[size:], 0)
 	f.requireWholeCall(write, a, data[:size], 0)
@@ -310,7 +319,8 @@ func testReadDuringOverwrite(f *fixture, pager *mountProcess, read positionalCal
 // Each call sends one full request, which starts where a later part of the previous call would.
 func testConsecutiveFullWrites(f *fixture, write positionalCall) {
 	const size, callCount = requestSize - 4096, 4
-	a, _ := f.openOnBothMounts("file")
+	a, b := f.openOnBothMounts("file")
+	f.seekPastWrites(a, b)
 	for _, value := range []byte("ab") {
 		data := bytes.Repeat([]byte{value}, size)
 		for index := range int64(callCount) {

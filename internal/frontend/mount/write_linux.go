@@ -71,6 +71,9 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 	// io_uring can send a write while its thread returns from one with RWF_APPEND, whose own requests are at the kernel's size.
 	isOtherCall := call.IsAppend && in.Flags&syscall.O_APPEND == 0 && !position.mayBeAtEnd && position.previous == nil
 	if isTraced && !isOtherCall {
+		if !opened.offsets.admitTracedWrite(call) {
+			return errUntraced
+		}
 		return f.splitCalls.applyTracedWrite(ctx, opened, in, call, data, position.previous, apply)
 	}
 	err := ctx.Err()

@@ -73,17 +73,23 @@ func (c SystemCall) hasAppendFlag(openFlags uint32) bool {
 	return flags&unix.RWF_APPEND != 0 || openFlags&unix.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
 }
 
+// HasOffsetArgument reports whether the call reads or writes buffers at an explicit offset.
+func (c SystemCall) HasOffsetArgument() bool {
+	const currentOffset = math.MaxUint64 // -1, as in preadv2(2)
+	switch c.Number {
+	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return c.Arguments[3] != currentOffset
+	}
+	return false
+}
+
 // matchBuffers completes a call that reads or writes buffers, and reports whether it can have sent r.
 func (r DataRequest) matchBuffers(call *DataCall) (ok bool) {
-	const currentOffset = math.MaxUint64 // -1, as in preadv2(2)
 	if call.Offset, ok = r.readDescriptorOffset(uint32(call.Arguments[0])); !ok {
 		return false
 	}
-	switch call.Number {
-	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if call.Arguments[3] != currentOffset {
-			call.Offset = call.Arguments[3]
-		}
+	if call.HasOffsetArgument() {
+		call.Offset = call.Arguments[3]
 	}
 	var buffers []unix.RemoteIovec
 	buffers, call.Size = call.ReadBuffers(r.ThreadID)
@@ -125,6 +131,22 @@ func (r DataRequest) readDescriptorOffset(descriptor uint32) (offset uint64, ok 
 	info := readDescriptorInfo(r.ThreadID, descriptor)
 	_, err := fmt.Sscanf(info, "pos: %d", &offset)
 	return offset, err == nil && !r.isOtherFile(info)
+}
+
+// MayUseDescriptorOffset is false if the thread has readable descriptors of the file of r, and none is at r.Offset.
+func (r DataRequest) MayUseDescriptorOffset() bool {
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fdinfo", r.ThreadID))
+	hasDescriptor := false
+	for _, entry := range entries {
+		descriptor, _ := strconv.ParseUint(entry.Name(), 10, 32)
+		if offset, ok := r.readDescriptorOffset(uint32(descriptor)); ok {
+			if offset == r.Offset {
+				return true
+			}
+			hasDescriptor = true
+		}
+	}
+	return err != nil || !hasDescriptor
 }
 
 // isOtherFile reports whether the result of readDescriptorInfo has an inode number, as since Linux 5.14, other than that of r.

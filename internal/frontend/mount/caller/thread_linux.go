@@ -63,6 +63,9 @@ func IsRingWorker(threadID uint32) bool {
 	return parseThreadFlags(ReadStatFields(threadID))&ringWorkerFlag != 0
 }
 
+// IsCallReadable reports whether this process may read the system call of a thread.
+func IsCallReadable(threadID uint32) bool { return readProcFile(threadID, "syscall") != "" }
+
 // IsExiting reports whether a thread is known to have started its exit.
 func IsExiting(threadID uint32) bool {
 	return parseThreadFlags(ReadStatFields(threadID))&exitingFlag != 0
