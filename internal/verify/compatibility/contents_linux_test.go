@@ -145,10 +145,7 @@ func computeContents(name string, lastKeyEpoch int) (contents []byte) {
 }
 
 // checkContents checks every name, byte and attribute that writeContents stored.
-func checkContents(t *testing.T, volume *blindfs.Volume) { checkVersionedContents(t, volume, 1) }
-
-// checkVersionedContents is checkContents for a volume that stores versionCount ciphertexts of each block.
-func checkVersionedContents(t *testing.T, volume *blindfs.Volume, versionCount int) {
+func checkContents(t *testing.T, volume *blindfs.Volume) {
 	expectedPaths := []string{"/directory", longDirectory, hugePath, hardLinkPath, symbolicLinkPath}
 	for name := range regularFiles {
 		expectedPaths = append(expectedPaths, name)
@@ -157,7 +154,7 @@ func checkVersionedContents(t *testing.T, volume *blindfs.Volume, versionCount i
 		require.True(t, bytes.Equal(computeContents(name, 2), actual), "contents of %q", name)
 	}
 	require.ElementsMatch(t, expectedPaths, listPaths(t, volume, "/"))
-	checkHugeFile(t, volume, versionCount)
+	checkHugeFile(t, volume)
 	checkAnnotatedFile(t, volume)
 }
 
@@ -174,7 +171,7 @@ func listPaths(t *testing.T, volume *blindfs.Volume, directory string) (paths []
 }
 
 // checkHugeFile reads all that is not a hole. The first block is stored, because it was once the edge block.
-func checkHugeFile(t *testing.T, volume *blindfs.Volume, versionCount int) {
+func checkHugeFile(t *testing.T, volume *blindfs.Volume) {
 	file, err := volume.Open(t.Context(), hugePath)
 	require.NoError(t, err)
 	defer file.Close()
@@ -184,7 +181,7 @@ func checkHugeFile(t *testing.T, volume *blindfs.Volume, versionCount int) {
 	require.Equal(t, make([]byte, 4096), firstBlock)
 	info, err := file.Stat()
 	require.NoError(t, err)
-	require.EqualValues(t, 2*versionCount, info.Sys().(*blindfs.Attributes).StoredBlockCount)
+	require.EqualValues(t, 2, info.Sys().(*blindfs.Attributes).StoredBlockCount)
 	_, err = file.Seek(hugeOffset, io.SeekStart)
 	require.NoError(t, err)
 	tail, err := io.ReadAll(file)

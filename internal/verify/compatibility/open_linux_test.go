@@ -70,15 +70,7 @@ func checkClusterOpens(t *testing.T, directory string) {
 
 	// A rekey shows that the stored files, names and keyring can also be changed.
 	cluster.run(administrator, "", "volume", "rekey", volumeName)
-	cluster.withVolume(reader, func(volume *blindfs.Volume) {
-		snapshots, err := volume.ListSnapshots(t.Context())
-		require.NoError(t, err)
-		if len(snapshots) == 0 {
-			checkContents(t, volume)
-		} else {
-			checkVersionedContents(t, volume, 2) // The snapshots retain the earlier ciphertext.
-		}
-	})
+	cluster.withVolume(reader, func(volume *blindfs.Volume) { checkContents(t, volume) })
 }
 
 // eraseCluster turns a stopped cluster into a new one with the same keys and certificates.
