@@ -14,6 +14,8 @@ type flow struct {
 	children map[any]*flow
 	// turns has the children in round-robin order, or the waiters of a leaf in arrival order.
 	turns list.List
+	// waitingCost is that of all waiters in the flow.
+	waitingCost int64
 }
 
 type waiter struct {
@@ -52,7 +54,14 @@ func (f *flow) getFirstWaiter() *waiter {
 func (f *flow) addWaiter(cost int64) *waiter {
 	w := &waiter{leaf: f, cost: cost, arrivalTime: time.Now(), admitted: make(chan Permit, 1)}
 	w.position = f.turns.PushBack(w)
+	f.addCost(cost)
 	return w
+}
+
+func (f *flow) addCost(cost int64) {
+	for ; f != nil; f = f.parent {
+		f.waitingCost += cost
+	}
 }
 
 // takeNextWaiter removes a waiter from a flow that is not empty.
@@ -69,6 +78,7 @@ func (f *flow) takeNextWaiter() *waiter {
 
 func (w *waiter) remove() {
 	w.leaf.turns.Remove(w.position)
+	w.leaf.addCost(-w.cost)
 	for f := w.leaf; f.parent != nil && f.isEmpty(); f = f.parent {
 		f.parent.turns.Remove(f.position)
 		delete(f.parent.children, f.key)

@@ -19,6 +19,8 @@ type Gate struct {
 	// The limit stays between MinCost and MaxCost.
 	MinCost, MaxCost int64
 	TargetDelay      time.Duration
+	// No request is refused while the waiters of its flow cost less than FlowQueueCost, and all waiters less than QueueCost.
+	FlowQueueCost, QueueCost int64
 
 	mutex failstop.Mutex
 	// The limit is MinCost plus extraCost.
@@ -33,7 +35,7 @@ type Request struct {
 	Cost int64
 	// Flow is a comparable key for each level of fairness, such as a volume and a device. Each flow is FIFO.
 	Flow [2]any
-	// MaxBacklog, unless it is 0, refuses the request if the first waiter of its flow is older.
+	// MaxBacklog, unless it is 0, refuses the request if the first waiter of its flow is older, and the queue is full.
 	MaxBacklog time.Duration
 }
 
@@ -54,7 +56,8 @@ func (g *Gate) Acquire(ctx context.Context, request Request) (Permit, error) {
 		return g.newPermit(request.Cost), nil
 	}
 	leaf := g.waiting.getLeaf(request.Flow[:])
-	if first := leaf.getFirstWaiter(); first != nil && request.MaxBacklog > 0 && time.Since(first.arrivalTime) > request.MaxBacklog {
+	isQueueFull := leaf.waitingCost >= g.FlowQueueCost || g.waiting.waitingCost >= g.QueueCost
+	if first := leaf.getFirstWaiter(); first != nil && isQueueFull && request.MaxBacklog > 0 && time.Since(first.arrivalTime) > request.MaxBacklog {
 		g.mutex.Unlock()
 		return Permit{}, ErrBacklog
 	}

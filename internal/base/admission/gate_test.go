@@ -89,3 +89,25 @@ func TestFlowsTakeTurnsAtEachLevel(t *testing.T) {
 		require.Equal(t, []string{"ax1", "bx1", "ay1", "bx2", "ax2", "ax3"}, order)
 	})
 }
+
+func TestGateRefusesOnlyWithFullQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &admission.Gate{MinCost: 1, MaxCost: 1, FlowQueueCost: 3, QueueCost: 5}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		isRefused := func(flow string) bool {
+			result := make(chan error, 1)
+			go func() {
+				_, err := gate.Acquire(ctx, admission.Request{Cost: 1, Flow: [2]any{flow, flow}, MaxBacklog: time.Second})
+				result <- err
+			}()
+			time.Sleep(2 * time.Second)
+			return len(result) > 0 && <-result != nil
+		}
+		var refusals []bool
+		for _, flow := range []string{"active", "a", "a", "a", "a", "b", "b", "b"} {
+			refusals = append(refusals, isRefused(flow))
+		}
+		require.Equal(t, []bool{false, false, false, false, true, false, false, true}, refusals)
+	})
+}

@@ -20,10 +20,14 @@ const (
 	maxBulkBytes = 28 << 20
 	// maxBulkBacklog is the wait of a session's large put from which its further ones are refused.
 	maxBulkBacklog = 2 * time.Second
+	// None is refused below these backlogs. That of a session exceeds what an upload has in flight, so its writer is not
+	// waiting for this drive. A refused put that a quorum needs would lose its turn to later ones.
+	maxSessionBulkQueueBytes = 48 << 20
+	maxBulkQueueBytes        = 256 << 20
 )
 
 func newBulkGate() *admission.Gate {
-	return &admission.Gate{MinCost: minBulkBytes, MaxCost: maxBulkBytes, TargetDelay: bulkDelay}
+	return &admission.Gate{MinCost: minBulkBytes, MaxCost: maxBulkBytes, TargetDelay: bulkDelay, FlowQueueCost: maxSessionBulkQueueBytes, QueueCost: maxBulkQueueBytes}
 }
 
 // awaitBulkTurn returns the callback that replaces done, or else fails the put and returns nil. Volumes take turns, and so do
