@@ -134,9 +134,11 @@ func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, requ
 	if err := s.group.AwaitLeader(ctx); err != nil {
 		return err
 	}
-	s.lockReservations.Release(key, request.WaiterSession)
-	if request.WaitSession == request.WaiterSession {
+	isCancellation := request.WaitSession == request.WaiterSession
+	if isCancellation {
 		s.lockWaiters.Cancel(key, request.WaiterSession)
+	}
+	if s.lockReservations.Release(key, request.WaiterSession); isCancellation {
 		return nil
 	}
 	waiter := s.lockWaiters.Add(key, request)
@@ -154,6 +156,9 @@ func (s *shard) waitForLockChange(ctx context.Context, key content.FileKey, requ
 	case shouldReserve := <-waiter.Woken:
 		if shouldReserve && ctx.Err() == nil {
 			s.lockReservations.TryReserve(key, request.WaiterSession, request.RoundTripUs)
+			if s.lockWaiters.IsCanceled(waiter) { // That release may have preceded the reservation.
+				s.lockReservations.Release(key, request.WaiterSession)
+			}
 		}
 	case <-time.After(maxLockWait):
 	case <-ctx.Done():

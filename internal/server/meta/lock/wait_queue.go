@@ -51,6 +51,8 @@ type ticket struct {
 	needsReservation bool
 	// wakingSession is the session whose change has ended the last wait, or 0.
 	wakingSession uint64
+	// isCanceled is set from Cancel until the next wait.
+	isCanceled bool
 }
 
 type waitQueue struct {
@@ -98,7 +100,7 @@ func (w *WaitQueues) Add(file content.FileKey, request *wire.ReadLocksRequest) *
 	if position.wakingSession == request.WaitSession {
 		w.wakeWaiters(q, 1, false)
 	}
-	position.wakingSession = 0
+	position.wakingSession, position.isCanceled = 0, false
 	return waiter
 }
 
@@ -127,6 +129,11 @@ func (w *WaitQueues) Remove(waiter *Waiter) {
 func (w *WaitQueues) Cancel(file content.FileKey, session uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.tickets != nil {
+		if position, _ := w.tickets.Peek(ticketKey{file, session}); position != nil {
+			position.isCanceled = true
+		}
+	}
 	if q := w.byFile[file]; q != nil {
 		q.waiters = slices.DeleteFunc(q.waiters, func(waiter *Waiter) bool {
 			if waiter.request.WaiterSession == session {
@@ -135,6 +142,13 @@ func (w *WaitQueues) Cancel(file content.FileKey, session uint64) {
 			return waiter.request.WaiterSession == session
 		})
 	}
+}
+
+// IsCanceled reports whether Cancel has followed the last wait of the session of waiter, which may have been woken before.
+func (w *WaitQueues) IsCanceled(waiter *Waiter) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return waiter.ticket.isCanceled
 }
 
 // MarkChanged records that the record of waiter had changed before Add.
