@@ -316,7 +316,11 @@ func TestEvictionForSpaceKeepsDirectories(t *testing.T) {
 		f.removePaths("/closed", "/large")
 		time.Sleep(trashDelay)
 		for index := 0; slices.Contains(f.listPaths(), "/large"); index++ {
-			f.putFile(fmt.Sprint("/live", index), data)
+			require.Less(t, index, 20, "the trash was not evicted")
+			// The file that starts the eviction can be one that does not fit even afterwards.
+			if _, err := f.Put(t.Context(), fmt.Sprint("/live", index), strings.NewReader(data), vfs.PutOptions{}); err != nil {
+				require.ErrorIs(t, err, errcode.NoSpace)
+			}
 		}
 		require.Equal(t, []string{"/closed", "/closed/brief"}, f.listPaths())
 	})
