@@ -16,3 +16,5 @@ Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk`, because any other serv
 | `FUSE_HAS_SYNCFS` of protocol 7.47 (read in its patch) | It is the fix for root's mounts on later kernels, but needs `CAP_SYS_ADMIN` too. The kernel above does not offer it, and sent no `FUSE_SYNCFS` to a minimal server of root that set the flag anyway. |
 
 **Test.** `TestEndOfMount/Syncfs` is expected to fail.
+
+The report fs7 is this bug. It is still open.
