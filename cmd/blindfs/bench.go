@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/verify/bench"
@@ -26,6 +27,7 @@ func newBenchCommand(app *application) *cobra.Command {
 		dataSize    = sizeFlag(2 << 30)
 		asJSON      bool
 		profilePath string
+		devicePaths []string
 	)
 	command := &cobra.Command{
 		Use:   "bench",
@@ -48,7 +50,16 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 			if err != nil {
 				return err
 			}
-			if options.Connect, err = newBenchConnector(file); err != nil {
+			files := []*config.File{file}
+			for _, path := range devicePaths {
+				device, err := config.Load(path)
+				if err != nil {
+					return err
+				}
+				device.Timeout = file.Timeout
+				files = append(files, device)
+			}
+			if options.Connect, err = newBenchConnector(files...); err != nil {
 				return err
 			}
 			if profilePath != "" {
@@ -85,6 +96,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 	flags.Var(&dataSize, "data-size", "total size of the large files")
 	flags.BoolVar(&options.UniformOffsets, "uniform-offsets", false, "choose large files and their blocks uniformly (default: by a Zipf distribution)")
 	flags.Float64Var(&options.SharedFraction, "shared-fraction", bench.DefaultSharedFraction, "fraction of the large files that have four writers")
+	flags.StringArrayVar(&devicePaths, "extra-device", nil, "configuration `file` of a further device that can write the volume; repeat it for each")
 	flags.BoolVar(&options.KeepFiles, "keep-files", false, "do not delete the files, so that fsck can check them")
 	flags.BoolVar(&options.Timeline, "timeline", false, "also report each second")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the measurement to this `file`")
@@ -92,10 +104,15 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 	return command
 }
 
-// newBenchConnector returns a bench.Config.Connect for the configured volume.
-func newBenchConnector(file *config.File) (func(context.Context, int64) (bench.Volume, func(), error), error) {
-	shared, err := file.ClientConfig()
-	return bench.NewConnector(shared, file.Volume), err
+// newBenchConnector returns a bench.Config.Connect for the volume of the first of files.
+func newBenchConnector(files ...*config.File) (_ func(context.Context, int64) (bench.Volume, func(), error), err error) {
+	devices := make([]client.Config, len(files))
+	for index, file := range files {
+		if devices[index], err = file.ClientConfig(); err != nil {
+			return nil, err
+		}
+	}
+	return bench.NewConnector(files[0].Volume, devices...), nil
 }
 
 func checkAnswers(result *bench.Result) error {
@@ -119,6 +136,10 @@ func printBenchResult(output io.Writer, result *bench.Result) error {
 	}
 	for index, figures := range result.Timeline {
 		printRow(fmt.Sprintf("second %d", index+1), figures)
+	}
+	fmt.Fprintln(table, "\nPHASE\tOPS WITH IT\tP50 MS\tP99 MS\tMEAN MS\tMEAN MS IN THE SLOWEST 1%")
+	for _, p := range result.Phases {
+		fmt.Fprintf(table, "%s\t%.1f%%\t%.2f\t%.2f\t%.2f\t%.2f\n", p.Name, 100*p.Fraction, p.P50, p.P99, p.Mean, p.TailMean)
 	}
 	if len(result.ServerLoadPerOp) > 0 {
 		var total bench.MethodLoad

@@ -66,6 +66,8 @@ type clientConn struct {
 	// handshakeTimeout limits this connection's handshake, and nextHandshakeTimeout its successor's.
 	handshakeTimeout     time.Duration
 	nextHandshakeTimeout atomic.Int64
+	// handshakeEndTime is set before the first response is read.
+	handshakeEndTime time.Time
 	// isReadingBulk is set during the payload of a bulk response. The reader owns it, and borrowed.
 	isReadingBulk bool
 	// borrowed holds the current payload if its call has asked for that.
@@ -121,7 +123,7 @@ func (c *clientConn) connect() {
 		return
 	}
 	c.mutex.Lock()
-	c.conn = conn
+	c.conn, c.handshakeEndTime = conn, time.Now()
 	c.monitor.RecordHandshake()
 	c.mutex.Unlock()
 	if c.failure.Load() != nil {
@@ -336,6 +338,7 @@ func (c *clientConn) handleResponse(h header, payload []byte) {
 	}
 	c.monitor.RecordResponse(time.Now(), call.monitored)
 	c.pool.traffic.recordResponse(h.payloadSize, call.step)
+	c.traceResponse(&call)
 	var callErr, err error
 	if h.kind == kindError {
 		remote := new(errorPayload)

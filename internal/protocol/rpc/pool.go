@@ -24,6 +24,7 @@ type Pool struct {
 	goroutines  sync.WaitGroup
 	queuedBytes atomic.Int64
 	traffic     trafficCounters
+	tracer      atomic.Pointer[Tracer]
 	isBatching  [RoleClient + 1]atomic.Bool
 	isActive    atomic.Bool
 	link        peer.Link
@@ -154,6 +155,7 @@ func (p *Pool) startCall(conn *clientConn, call *pendingCall, request Message, t
 	if !call.method.isMaintenance && !p.isActive.Load() {
 		p.isActive.Store(true)
 	}
+	p.traceRequest(call.method)
 	call.step = p.traffic.recordRequest(h.payloadSize, call.response == nil)
 	call.monitored.RequestSize = int32(h.payloadSize)
 	callID, callCount, err := conn.addCall(call)

@@ -59,6 +59,7 @@ type Volume interface {
 	Truncate(ctx context.Context, path string, length int64) error
 
 	GetTraffic() rpc.Traffic
+	SetTracer(tracer rpc.Tracer)
 	GetCluster(ctx context.Context) (*wire.ClusterInfo, error)
 	// ReadServerLoad returns the sum of all servers' counters.
 	ReadServerLoad(ctx context.Context) (*Load, error)

@@ -22,6 +22,8 @@ const (
 
 func (v *sdkVolume) GetTraffic() rpc.Traffic { return v.connection.Pool().GetTraffic() }
 
+func (v *sdkVolume) SetTracer(tracer rpc.Tracer) { v.connection.Pool().SetTracer(tracer) }
+
 func (v *sdkVolume) GetCluster(ctx context.Context) (*wire.ClusterInfo, error) {
 	return v.connection.Meta().GetCluster(ctx)
 }

@@ -30,13 +30,22 @@ func TestTrafficIsReportedPerOperation(t *testing.T) {
 		const roundTrip = 2 * time.Millisecond
 		cluster.Net.SetHostFaults("bench", simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
 		result, err := Run(t.Context(), Config{
-			Connect:  NewConnector(cluster.NewClientConfig("bench"), simcluster.VolumeName),
+			Connect:  NewConnector(simcluster.VolumeName, cluster.NewClientConfig("bench")),
 			Workload: "small-write", ClientCount: 1, Warmup: time.Second, Duration: time.Second, DataSize: 2 << 20,
 		})
 		require.NoError(t, err)
 		require.InEpsilon(t, 1/result.OpsPerSecond/roundTrip.Seconds(), result.StepsPerOp, 0.1)
 		require.GreaterOrEqual(t, result.MessagesPerOp, 2*result.StepsPerOp)
 		require.Greater(t, result.WireBytesPerOp, float64(format.SealedBlockSize))
+		meanLatency := 0.0
+		for _, figures := range result.Phases {
+			meanLatency += figures.Mean
+			if figures.Name == "put" || figures.Name == "commit" {
+				require.InDelta(t, 1, figures.Fraction, 0, figures.Name)
+				require.InEpsilon(t, roundTrip.Seconds()*1000, figures.P50, 0.02, figures.Name)
+			}
+		}
+		require.InEpsilon(t, 1000/result.OpsPerSecond, meanLatency, 0.02)
 		require.InEpsilon(t, 1, result.ServerLoadPerOp[wire.Commit.Name()].Requests, 0.1)
 		for _, role := range []string{"client", "meta", "storage"} {
 			require.Positive(t, result.CPUMicrosecondsPerOp[role], role)

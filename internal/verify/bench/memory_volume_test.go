@@ -112,6 +112,8 @@ func (v *memoryVolume) Truncate(_ context.Context, file string, length int64) er
 
 func (*memoryVolume) GetTraffic() rpc.Traffic { return rpc.Traffic{} }
 
+func (*memoryVolume) SetTracer(rpc.Tracer) {}
+
 func (v *memoryVolume) GetCluster(context.Context) (*wire.ClusterInfo, error) { return v.cluster, nil }
 
 func (*memoryVolume) ReadServerLoad(context.Context) (*Load, error) {

@@ -34,6 +34,8 @@ type Figures struct {
 	StepsPerOp     float64 `json:"steps_per_op"`
 	MessagesPerOp  float64 `json:"messages_per_op"`
 	WireBytesPerOp float64 `json:"wire_bytes_per_op"`
+	// Phases divides the latency of the successful operations. A second of the timeline has none.
+	Phases []PhaseFigures `json:"phases,omitempty"`
 }
 
 // Result is the outcome of a run. Its Errors and WrongAnswers cover all phases and operation types.
@@ -61,6 +63,11 @@ type accumulator struct {
 	byteCount int64
 	traffic   rpc.Traffic
 	latencies *hdrhistogram.Histogram // in microseconds
+	phases    phaseAccumulator
+}
+
+func getMilliseconds(microseconds *hdrhistogram.Histogram, percentile float64) float64 {
+	return float64(microseconds.ValueAtPercentile(percentile)) / 1000
 }
 
 func newAccumulator() *accumulator {
@@ -71,8 +78,8 @@ func (a *accumulator) getFigures(elapsed time.Duration) Figures {
 	figures := a.counts
 	figures.OpsPerSecond = float64(figures.Operations) / elapsed.Seconds()
 	figures.BytesPerSecond = float64(a.byteCount) / elapsed.Seconds()
-	getMilliseconds := func(percentile float64) float64 { return float64(a.latencies.ValueAtPercentile(percentile)) / 1000 }
-	figures.P50, figures.P99, figures.P999 = getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9)
+	figures.P50, figures.P99, figures.P999 = getMilliseconds(a.latencies, 50), getMilliseconds(a.latencies, 99), getMilliseconds(a.latencies, 99.9)
+	figures.Phases = a.phases.getFigures()
 	figures.Max = float64(a.latencies.Max()) / 1000
 	getAverage := func(total int64) float64 { return float64(total) / float64(max(figures.Operations, 1)) }
 	figures.StepsPerOp, figures.MessagesPerOp = getAverage(a.traffic.StepCount), getAverage(a.traffic.MessageCount)
@@ -85,6 +92,7 @@ type sample struct {
 	operations, errors, wrongAnswers, backlog, byteCount int64
 
 	traffic    rpc.Traffic
+	phases     *phaseTimes
 	hasLatency bool
 	latency    time.Duration
 }
@@ -96,6 +104,9 @@ func (a *accumulator) add(s sample) {
 	a.counts.Backlog += s.backlog
 	a.byteCount += s.byteCount
 	a.traffic = a.traffic.Add(s.traffic)
+	if s.phases != nil {
+		a.phases.add(s.phases)
+	}
 	if s.hasLatency {
 		_ = a.latencies.RecordValue(min(s.latency, maxLatency).Microseconds()) // The value is in range.
 	}
@@ -152,11 +163,11 @@ func (r *recorder) advanceTimeline(elapsed time.Duration) {
 	}
 }
 
-func (r *recorder) addOperation(kind operationType, scheduled time.Time, byteCount int, traffic rpc.Traffic, err error) {
+func (r *recorder) addOperation(kind operationType, scheduled time.Time, byteCount int, traffic rpc.Traffic, phases *phaseTimes, err error) {
 	s := sample{hasLatency: true, latency: time.Since(scheduled)}
 	switch {
 	case err == nil:
-		s.operations, s.byteCount, s.traffic = 1, int64(byteCount), traffic
+		s.operations, s.byteCount, s.traffic, s.phases = 1, int64(byteCount), traffic, phases
 	case isWrongAnswer(err):
 		s.wrongAnswers = 1
 	default:
@@ -201,6 +212,7 @@ func (r *recorder) add(kind operationType, s sample, err error) {
 	r.total.add(s)
 	if r.isMeasuring {
 		r.advanceTimeline(time.Since(r.start))
+		s.phases = nil
 		r.currentSecond.add(s)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs"
 	"github.com/blindfs/blindfs/internal/client"
@@ -24,11 +25,12 @@ type sdkVolume struct {
 	knownFiles *sync.Map
 }
 
-// NewConnector returns a Config.Connect that opens the named volume.
-func NewConnector(config client.Config, volumeName string) func(context.Context, int64) (Volume, func(), error) {
+// NewConnector returns a Config.Connect that opens the named volume. Its clients use the devices in turn.
+func NewConnector(volumeName string, devices ...client.Config) func(context.Context, int64) (Volume, func(), error) {
 	knownFiles := new(sync.Map)
+	var clientCount atomic.Int64
 	return func(ctx context.Context, cacheBytes int64) (Volume, func(), error) {
-		own := config
+		own := devices[int(clientCount.Add(1)-1)%len(devices)]
 		own.CacheBytes = cacheBytes
 		// blindfs.Dial would hide the connection, which has the counters.
 		connection, err := client.Dial(ctx, own)

@@ -22,6 +22,7 @@ type worker struct {
 	close  func()
 	random *rand.Rand
 	buffer []byte
+	phases phaseTimer
 
 	operationCount int          // starts at the client's index, so that the clients' reads are staggered
 	files          []*largeFile // those it writes, the most popular first
@@ -39,7 +40,9 @@ func newWorker(ctx context.Context, r *run, index int) (*worker, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(r.Seed, uint64(index)))
-	return &worker{run: r, volume: volume, close: closeVolume, random: random, operationCount: index}, nil
+	w := &worker{run: r, volume: volume, close: closeVolume, random: random, operationCount: index}
+	volume.SetTracer(&w.phases)
+	return w, nil
 }
 
 // openFiles opens each file that the worker may write.
@@ -117,11 +120,13 @@ func (w *worker) chooseOperation() operation {
 
 func (w *worker) execute(ctx context.Context, next operation, scheduled time.Time) {
 	traffic := w.volume.GetTraffic()
+	w.phases.startOperation(scheduled)
 	byteCount, err := next.execute(w, ctx)
+	phases := w.phases.endOperation()
 	if ctx.Err() != nil {
 		return
 	}
-	w.run.recorder.addOperation(next.operationType, scheduled, byteCount, w.volume.GetTraffic().Sub(traffic), err)
+	w.run.recorder.addOperation(next.operationType, scheduled, byteCount, w.volume.GetTraffic().Sub(traffic), &phases, err)
 	if err != nil && w.run.Rate == 0 {
 		sleepUntil(ctx, time.Now().Add(errorDelay))
 	}
