@@ -11,8 +11,14 @@ Rejected:
 - A copy on the servers. Each block is sealed for its file ID.
 - Recording the copy after the overwrite. A crash between the two would lose it. In this order a refused save can leave a spare version.
 
-**Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period. So there is no copy of a file above 1 GiB, or without room: an overwrite must stay possible.
+**Second fix.** The first one overwrote without a copy above 1 GiB, without room, and for a damaged file, so that an overwrite stayed possible. At a full quota, SMB thus emptied the file, and could then refuse its larger new contents.
+Now the size has no limit, and a save whose copy fails is refused.
 
-**Test.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable`, `TestTrashCopyDoesNotPreventOverwrite` and `TestOverwriteKeepsOldContentsInTrash`.
+Rejected for those cases:
+- Replacing the inode. The old one counts against the quota for the grace period, so SMB's writes would fail and leave an empty file.
+- A copy outside the quota. Servers cannot tell it from any other file without a name, so a modified client would have no quota.
 
-**Open.** `TestTrashCopyDoesNotPreventOverwrite/quota` marks the missing copy as a known bug.
+**Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period. Without that room it fails, as a save through a temporary file does.
+
+**Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestTrashCopyFailsWithoutQuota`, `TestTrashCopyOfDamagedFileFails` and
+`TestOverwriteWithoutQuotaForTrashCopyKeepsFile` failed before the second fix. The first of these replaces a test that required the overwrite without a copy.

@@ -6,6 +6,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -14,9 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
-
-// maxTrashCopyBlocks bounds the transfer that delays an overwrite.
-const maxTrashCopyBlocks = 1 << 30 / format.BlockSize
 
 // CopyToTrash is Inodes.CopyToTrash for the file that Stat returned as expected.
 func (v *Volume) CopyToTrash(ctx context.Context, path string, expected fs.FileInfo) (err error) {
@@ -29,10 +27,10 @@ func (v *Volume) CopyToTrash(ctx context.Context, path string, expected fs.FileI
 }
 
 // CopyToTrash adds a copy of a regular file to the trash, as if the file had replaced it. It fails with content.ErrNameChanged
-// if the file has left its entry. An overwrite must remain possible, so it adds nothing for a file that is damaged or exceeds
-// maxTrashCopyBlocks, or if space or quota is lacking.
+// if the file has left its entry. It adds nothing if the volume accepts no copies. After any error, the caller must not overwrite
+// the file.
 func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {
-	if !info.Mode.IsRegular() || info.StoredBlockCount > maxTrashCopyBlocks {
+	if !info.Mode.IsRegular() {
 		return nil
 	}
 	if isAccepted, err := n.tree.AcceptsTrashCopies(ctx); !isAccepted {
@@ -40,7 +38,7 @@ func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name str
 	}
 	switch err := n.uploadTrashCopy(ctx, parent, name, info); {
 	case errors.Is(err, errcode.NoSpace), errcode.IsDamage(err):
-		return nil
+		return fmt.Errorf("the trash cannot keep the old contents, so they were not overwritten; remove or rename the file first: %w", err)
 	case errors.Is(err, errcode.Conflict), errors.Is(err, errcode.FileDeleted):
 		return content.ErrNameChanged
 	default:

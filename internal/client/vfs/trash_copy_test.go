@@ -8,9 +8,10 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -38,23 +39,31 @@ func TestTrashCopyIsRestorable(t *testing.T) {
 	})
 }
 
-func TestTrashCopyDoesNotPreventOverwrite(t *testing.T) {
-	for name, options := range map[string]simcluster.Options{"quota": {}, "level 3": {FeatureLevel: format.FeatureLevel3}} {
-		t.Run(name, func(t *testing.T) {
-			runTrashTest(t, options, func(t *testing.T, f trashFixture) {
-				f.putFile("/brief", generateData(60*format.BlockSize))
-				if name == "quota" {
-					_, err := session.CallCluster(t.Context(), f.client.Client, wire.SetQuota, &wire.Quota{Volume: uint64(f.openSessionVolume().ID), LimitBlocks: 100})
-					require.NoError(t, err)
-				}
-				time.Sleep(trashDelay)
-				require.NoError(t, f.CopyToTrash(t.Context(), "/brief", requireStat(t, f.Volume, "/brief")))
-				entries := f.listEntries()
-				if name == "quota" {
-					knownbug.ExpectFailure(t, "win8", func(t require.TestingT) { require.Len(t, entries, 1) })
-				}
-				require.Empty(t, entries)
-			})
-		})
-	}
+func TestTrashCopyIsOmittedBelowFeatureLevel4(t *testing.T) {
+	runTrashTest(t, simcluster.Options{FeatureLevel: format.FeatureLevel3}, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", "old")
+		time.Sleep(trashDelay)
+		require.NoError(t, f.CopyToTrash(t.Context(), "/brief", requireStat(t, f.Volume, "/brief")))
+		require.Empty(t, f.listEntries())
+	})
+}
+
+func TestTrashCopyFailsWithoutQuota(t *testing.T) {
+	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", generateData(60*format.BlockSize))
+		_, err := session.CallCluster(t.Context(), f.client.Client, wire.SetQuota, &wire.Quota{Volume: uint64(f.openSessionVolume().ID), LimitBlocks: 100})
+		require.NoError(t, err)
+		time.Sleep(trashDelay)
+		require.ErrorIs(t, f.CopyToTrash(t.Context(), "/brief", requireStat(t, f.Volume, "/brief")), errcode.NoSpace)
+		require.Empty(t, f.listEntries())
+	})
+}
+
+func TestTrashCopyOfDamagedFileFails(t *testing.T) {
+	runWithSmallCluster(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
+		require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte("lost"), 0o644))
+		loseAllBlocks(cluster)
+		volume = openSimulatedVolume(t, cluster, "uncached")
+		require.ErrorIs(t, volume.CopyToTrash(t.Context(), "/brief", requireStat(t, volume, "/brief")), errcode.DataMissing)
+	})
 }

@@ -45,6 +45,8 @@ const (
 	ChangeStreamWrite   ChangeFilter = 0x800
 )
 
+func (f ChangeFilter) includesContents() bool { return f&^(ChangeFileName|ChangeDirectoryName) != 0 }
+
 // ChangeAction is what has happened to a name ([MS-FSCC] 2.7.1).
 type ChangeAction uint32
 
@@ -80,6 +82,8 @@ type watch struct {
 	// status is NotifyEnumDir if changes is incomplete, DeletePending for a deletion of the directory, and NotifyCleanup
 	// once the handle is closed.
 	status ntstatus.Status
+	// failure is set once the watch cannot detect changes. Every later call returns it.
+	failure error
 	// updated is closed and replaced when those change.
 	updated chan struct{}
 }
@@ -103,6 +107,14 @@ func (v *volume) setWatchStatus(w *watch, status ntstatus.Status) {
 		w.status, w.changes = status, nil
 		w.wakeWaiters()
 	}
+}
+
+func (v *volume) failWatch(w *watch, failure error) {
+	w.stopPolling()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	w.failure = failure
+	w.wakeWaiters()
 }
 
 func (h *Handle) reportModification(filter ChangeFilter) {
@@ -153,7 +165,7 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 	})
 	for v := h.node.volume; err == nil; {
 		v.mutex.Lock()
-		changes, status, updated := w.changes, w.status, w.updated
+		changes, status, failure, updated := w.changes, w.status, w.failure, w.updated
 		if w.changes = nil; status != ntstatus.NotifyCleanup {
 			w.status = 0
 		}
@@ -162,6 +174,8 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 			return nil, status
 		} else if len(changes) > 0 {
 			return changes, nil
+		} else if failure != nil {
+			return nil, failure
 		}
 		err = waitForSignal(beginWait(), nil, updated)
 	}
@@ -172,14 +186,17 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursive bool) (*watch, error) {
 	if h.watch != nil {
 		return h.watch, nil
+	} else if isRecursive && h.isVolumeList() {
+		return nil, ntstatus.NotSupported
 	}
+	startTime := time.Now()
 	v, w := h.node.volume, &watch{directory: h.node.id, filter: filter, isRecursive: isRecursive, updated: make(chan struct{})}
 	version, err := h.fetchNamesVersion(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var firstPage []namespace.Entry
-	watchesContents := filter&^(ChangeFileName|ChangeDirectoryName) != 0 && !h.isVolumeList()
+	watchesContents := filter.includesContents() && !h.isVolumeList()
 	if watchesContents {
 		if firstPage, _, err = v.inodes.ReadDirectory(ctx, w.directory, nil); err != nil {
 			return nil, err
@@ -189,6 +206,9 @@ func (h *Handle) startWatch(ctx context.Context, filter ChangeFilter, isRecursiv
 	go h.pollNames(ctx, w, version)
 	if watchesContents {
 		go v.pollContents(ctx, w, firstPage)
+	}
+	if isRecursive && !v.isSnapshot() {
+		go v.pollSubtree(ctx, w, startTime)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

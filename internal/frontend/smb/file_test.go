@@ -15,7 +15,6 @@ import (
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
@@ -241,21 +240,5 @@ func TestWriteSetsArchive(t *testing.T) {
 		info, err := file.Stat()
 		require.NoError(t, err)
 		require.EqualValues(t, winfs.Hidden|winfs.Archive, info.Basic.FileAttributes)
-	})
-}
-
-func TestRecursiveWatchReportsOtherLaptopsChange(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
-		for _, path := range []string{"matter", `matter\drafts`} {
-			_, err := bob.Open(winfs.OpenRequest{Path: path, Access: winfs.ReadData, ShareMode: winfs.ShareAll, Disposition: winfs.Create, Options: winfs.DirectoryFile})
-			require.NoError(t, err)
-		}
-		directory := alice.openFile("", winfs.ReadData, winfs.ShareAll)
-		time.AfterFunc(changeDelay, func() { bob.writeFile(`matter\drafts\brief`, "text") })
-		defer time.AfterFunc(time.Minute, func() { _ = alice.Close() }).Stop()
-		_, err := directory.Call(message.ChangeNotify, message.ChangeNotifyRequest{
-			StructureSize: 32, Flags: message.NotifyWatchTree, OutputBufferLength: 1 << 10, FileID: directory.ID, CompletionFilter: uint32(winfs.ChangeFileName),
-		})
-		knownbug.ExpectFailure(t, "watch1", func(t require.TestingT) { require.Equal(t, ntstatus.NotifyEnumDir, err) })
 	})
 }

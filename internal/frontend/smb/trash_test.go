@@ -1,12 +1,17 @@
 package smb_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/winfs"
+	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -27,5 +32,20 @@ func TestOverwriteKeepsOldContentsInTrash(t *testing.T) {
 		_, err = volume.RestoreTrash(t.Context(), entries[0].ID, "/restored")
 		require.NoError(t, err)
 		require.Equal(t, "old", alice.readFile("restored"))
+	})
+}
+
+func TestOverwriteWithoutQuotaForTrashCopyKeepsFile(t *testing.T) {
+	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+		contents, administrator := strings.Repeat("x", 60*format.BlockSize), cluster.Dial("administrator", nil)
+		alice.writeFile("brief", contents)
+		volume, err := administrator.Client.OpenVolume(t.Context(), simcluster.VolumeName)
+		require.NoError(t, err)
+		_, err = session.CallCluster(t.Context(), administrator.Client, wire.SetQuota, &wire.Quota{Volume: uint64(volume.ID), LimitBlocks: 100})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		_, err = bob.Open(winfs.OpenRequest{Path: "brief", Access: readWrite, Disposition: winfs.OverwriteIf})
+		require.Equal(t, ntstatus.DiskFull, err)
+		require.Equal(t, contents, alice.readFile("brief"))
 	})
 }
