@@ -73,7 +73,12 @@ func (m *blockMap) getVersion(index uint64) extent {
 	if index == m.state.getEdgeIndex() {
 		return extent{first: index, end: index + 1, writeID: m.state.edgeWriteID, keyEpoch: m.state.edgeKeyEpoch}
 	}
-	if following := skipExtents(m.extents, index); len(following) > 0 && following[0].first <= index {
+	return findVersion(m.extents, index)
+}
+
+// findVersion returns the piece of ascending extents for one block, or the zero value.
+func findVersion(extents []extent, index uint64) extent {
+	if following := skipExtents(extents, index); len(following) > 0 && following[0].first <= index {
 		return following[0].getPiece(index, 1)
 	}
 	return extent{}

@@ -211,7 +211,9 @@ func (f *file) cacheCommit(d *draft, extents []*wire.Extent, committed *wire.Fil
 	state.Generation, state.CommitTime = committed.GetGeneration(), time.Unix(0, committed.GetCommitTimeNs())
 	state.StoredBlockCount, state.ResealCount = committed.GetStoredBlockCount(), 0
 	state.writerSession, state.previousWriterGeneration = committed.GetWriterSession(), committed.GetPreviousWriterGeneration()
-	f.lastState.Store(&state)
+	if previous := f.lastState.Swap(&state); previous != nil {
+		f.detectForeignChange(previous, &state)
+	}
 	f.cacheCommittedMap(d, extents, state.Generation)
 
 	for _, written := range extents {

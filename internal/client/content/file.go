@@ -126,9 +126,19 @@ func (f *file) recordState(state *fileState) {
 		if f.lastState.CompareAndSwap(previous, state) {
 			if previous != nil {
 				f.isShared.Store(previous.GetPlaintextGeneration() != state.GetPlaintextGeneration())
+				f.detectForeignChange(previous, state)
 			}
 			return
 		}
+	}
+}
+
+// detectForeignChange tells the backoff if another session has changed the plaintext between two states.
+func (f *file) detectForeignChange(previous, state *fileState) {
+	client, knownGeneration := f.Volume.Client, previous.GetPlaintextGeneration()
+	if state.GetPlaintextGeneration() > knownGeneration && client.HasCachedMetaFeatureLevel(format.FeatureLevel3) &&
+		(state.previousWriterGeneration > knownGeneration || !client.IsOwnSession(state.writerSession)) {
+		f.backoff.recordForeignChange()
 	}
 }
 

@@ -82,6 +82,16 @@ func (c *mapCache) predictExtents(f *file, first, end uint64) (extents []extent,
 	return extents, isPredicted, regionsToLoad
 }
 
+// peekVersion returns the cached extent of one block, or the zero value. It ignores missingConfirmations.
+func (c *mapCache) peekVersion(f *file, index uint64) extent {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if region, ok := c.regions.Peek(f.getBlockKey(index / regionBlocks)); ok {
+		return findVersion(region.extents, index)
+	}
+	return extent{}
+}
+
 // applyUpdate completes the regions that an update covers, and changes the complete ones that it overlaps.
 func (c *mapCache) applyUpdate(f *file, update mapUpdate) {
 	c.mutex.Lock()

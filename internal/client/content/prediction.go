@@ -3,6 +3,7 @@ package content
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -58,6 +59,26 @@ func (t *transaction) predictBase(ctx context.Context) (*base, error) {
 		return nil, nil
 	}
 	return result, err
+}
+
+// loadBaseAndTestPrediction is loadBase with a lookup, and tells the backoff whether the cached map would have sufficed.
+func (t *transaction) loadBaseAndTestPrediction(ctx context.Context) (*base, error) {
+	f := t.file
+	var predicted []extent
+	for _, index := range getBaseIndices(t.mutations, nil) {
+		if version := f.engine.maps.peekVersion(f, index); version != (extent{}) {
+			predicted = append(predicted, version)
+		}
+	}
+	loaded, err := t.loadBase(ctx, t.mutations, nil, fetchNormal)
+	if err == nil {
+		isStale := slices.ContainsFunc(predicted, func(version extent) bool {
+			found, _ := loaded.blocks.findBlock(version.first)
+			return found.writeID != version.writeID
+		})
+		f.backoff.recordPrediction(!isStale)
+	}
+	return loaded, err
 }
 
 // isMisprediction reports whether a lookup may avoid the failure of a predicted read.

@@ -3,33 +3,37 @@ package content
 import "sync/atomic"
 
 const (
-	// minSuspendedWrites and maxSuspendedWrites bound the writes that look up their base after a repeated conflict.
-	minSuspendedWrites = 8
-	maxSuspendedWrites = 256
-	// A conflict multiplies the next suspension by suspensionGrowth, and a success takes 1/suspensionDecay from it. So
-	// predictions continue while fewer than about a tenth of them conflict.
-	suspensionGrowth = 4
-	suspensionDecay  = 8
+	// mispredictionPenalty is the number of correct predictions that offset a wrong one. A conflict costs about as many
+	// requests, and a lookup one.
+	mispredictionPenalty = 8
+	// maxPenalty bounds the writes that look up their base after the other writers have left.
+	maxPenalty = 8 * mispredictionPenalty
+	// maxPenalizedChanges is the number of other clients' changes that count as mispredictions. They suspend predictions
+	// before the first conflict. Later changes do not count, because their writers may use other blocks.
+	maxPenalizedChanges = 2
 )
 
-// predictionBackoff suspends the use of cached and predicted bases for a file on which they keep conflicting. A lookup
-// costs one call, and a conflict up to four. Concurrent updates may be lost. The zero value allows predictions.
+// predictionBackoff suspends commits from cached and predicted bases for a file on which they are often stale. Lookups
+// then test the predictions, so no conflict is needed to resume them. Concurrent updates may be lost. The zero value allows predictions.
 type predictionBackoff struct {
-	remainingWrites, nextSuspension atomic.Int32
+	penalty, foreignChangeCount atomic.Int32
 }
 
-// skipPrediction counts a write, and reports whether it must look up its base.
-func (b *predictionBackoff) skipPrediction() bool {
-	return b.remainingWrites.Load() > 0 && b.remainingWrites.Add(-1) >= 0
+// isSuspended reports whether a write must look up its base. A single misprediction suspends nothing.
+func (b *predictionBackoff) isSuspended() bool { return b.penalty.Load() > mispredictionPenalty }
+
+// recordPrediction takes the verdict of a commit or a lookup on the prediction of a write's base.
+func (b *predictionBackoff) recordPrediction(isCorrect bool) {
+	if penalty := b.penalty.Load(); !isCorrect {
+		b.penalty.Store(min(penalty+mispredictionPenalty, maxPenalty))
+	} else if penalty > 0 {
+		b.penalty.Store(penalty - 1)
+	}
 }
 
-// recordPrediction takes the outcome of a commit whose base came from no lookup.
-func (b *predictionBackoff) recordPrediction(isApplied bool) {
-	switch next := b.nextSuspension.Load(); {
-	case !isApplied:
-		b.remainingWrites.Store(next)
-		b.nextSuspension.Store(min(max(suspensionGrowth*next, minSuspendedWrites), maxSuspendedWrites))
-	case next > 0:
-		b.nextSuspension.Store(next - next/suspensionDecay - 1)
+// recordForeignChange counts a reply that shows a new change by another client.
+func (b *predictionBackoff) recordForeignChange() {
+	if b.foreignChangeCount.Load() < maxPenalizedChanges {
+		b.penalty.Store(max(b.penalty.Load(), b.foreignChangeCount.Add(1)*mispredictionPenalty))
 	}
 }

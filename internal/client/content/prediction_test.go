@@ -46,6 +46,43 @@ func TestWritesByACachedMapNeedNoLookup(t *testing.T) {
 	})
 }
 
+func TestWritersOfOneFileAvoidConflictsAndNeedlessLookups(t *testing.T) {
+	const roundCount = 100
+	var lookupCount, commitCount atomic.Int64
+	options := simcluster.Options{Observe: func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		switch request.(type) {
+		case *wire.LookupRequest:
+			lookupCount.Add(1)
+		case *wire.CommitRequest:
+			commitCount.Add(1)
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		first, second, model := cluster.OpenVolume("first"), cluster.OpenVolume("second"), make([]byte, 10*format.BlockSize)
+		file := clienttest.CreateFile(t, first, model)
+		writeRounds := func(count int, secondOffset int64) {
+			lookupCount.Store(0)
+			commitCount.Store(0)
+			for round := range int64(count) {
+				require.NoError(t, first.WriteAt(t.Context(), file, []byte{1}, round))
+				require.NoError(t, second.WriteAt(t.Context(), file, []byte{2}, secondOffset+round))
+				model[round], model[secondOffset+round] = 1, 2
+				synctest.Wait() // for a load in the background
+			}
+		}
+		// The replies to these commits show the other writer, so neither needs a conflict to learn of it.
+		writeRounds(3, 5*format.BlockSize)
+		writeRounds(roundCount, roundCount)
+		require.EqualValues(t, 2*roundCount, commitCount.Load(), "commits to one block")
+
+		writeRounds(roundCount, 5*format.BlockSize)
+		writeRounds(roundCount, 5*format.BlockSize)
+		require.Zero(t, lookupCount.Load(), "lookups for separate blocks")
+		require.EqualValues(t, 2*roundCount, commitCount.Load(), "commits to separate blocks")
+		require.True(t, bytes.Equal(model, clienttest.ReadFile(t, first, file)))
+	})
+}
+
 // Storage has the superseded versions at first, and lacks them after a minute.
 func TestStaleMapsChangeNoResult(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Minute} {

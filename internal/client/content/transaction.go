@@ -208,8 +208,8 @@ func (t *transaction) selectBase(ctx context.Context) (*base, error) {
 		// could lose another to a conflict, which the queue's lease prevents.
 		return nil, nil
 	}
-	if first.kind == kindWrite && t.file.backoff.skipPrediction() {
-		return t.loadBase(ctx, t.mutations, nil, fetchNormal)
+	if first.kind == kindWrite && t.file.backoff.isSuspended() {
+		return t.loadBaseAndTestPrediction(ctx)
 	}
 	if !isShared && (first.kind != kindAppend || len(first.data) < maxOptimisticAppendSize) {
 		if cached := t.getCachedBase(); cached != nil && areExtensionsAtEnd(t.mutations, cached.state.Size) {
