@@ -19,6 +19,9 @@ type Gate struct {
 	// The limit stays between MinCost and MaxCost.
 	MinCost, MaxCost int64
 	TargetDelay      time.Duration
+	// MeasureLatency, unless it is nil, returns the current latency of the stage, and must not block. It is for work that also passes
+	// other stages between Acquire and Release, whose latency a lower limit would not reduce.
+	MeasureLatency func() time.Duration
 	// No request is refused while the waiters of its flow cost less than FlowQueueCost, and all waiters less than QueueCost.
 	FlowQueueCost, QueueCost int64
 
@@ -89,11 +92,14 @@ func (g *Gate) newPermit(cost int64) Permit {
 
 // Release must be called once, when the work has ended with err. It does not block.
 func (p Permit) Release(err error) {
-	g := p.gate
+	g, latency := p.gate, time.Since(p.startTime)
+	if g.MeasureLatency != nil {
+		latency = g.MeasureLatency()
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.activeCost -= p.cost; err == nil {
-		g.adjustLimit(p, time.Since(p.startTime))
+		g.adjustLimit(p, latency)
 	}
 	for g.hasRoom() && !g.waiting.isEmpty() {
 		w := g.waiting.takeNextWaiter()

@@ -56,6 +56,7 @@ type applier struct {
 	inlineHook    *executor.Hook
 	committed     signal // wakes run
 	chunks        chan receivedChunk
+	delay         applyDelay
 
 	// writerMutex is held by the writer of the group's store and of appliedIndex, and guards the following fields. It is
 	// taken before the group's mutex, and the executor never waits for it.
@@ -72,6 +73,7 @@ func (a *applier) initialize(g *Group) {
 
 // scheduleApply follows a rise of the commit index.
 func (a *applier) scheduleApply() {
+	a.delay.recordCommit(a.group.commitIndex)
 	if g := a.group; a.inlineApplier != nil && !g.node.applyLoad.exceeds(maxInlineCommandsPerTick) && g.log.measureBytes(g.appliedIndex, g.commitIndex) <= maxInlineApplyBytes {
 		a.inlineHook.Schedule()
 	} else {
@@ -247,6 +249,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry, isInline, isAwaited bool) erro
 		return nil
 	}
 	g.appliedIndex = at.index
+	a.delay.recordApplied(at.index)
 	callbacks := g.proposer.takeCallbacks(at)
 	g.reads.releaseReads()
 	g.leaderTerm.start(at.term)

@@ -64,3 +64,42 @@ func TestBurstOfCreationsWaitsOutsideTheLog(t *testing.T) {
 		require.NoError(c, creations.Wait())
 	})
 }
+
+func TestLongerRoundsAdmitMoreCreations(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		const shortRoundTrip, longRoundTrip, clientCount, roundCount = 2 * time.Millisecond, 40 * time.Millisecond, 300, 5
+		setRoundTrip := func(roundTrip time.Duration) {
+			for index, config := range c.configs {
+				c.network.SetLinkFaults(config.Name, c.configs[(index+1)%len(c.configs)].Name, simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+			}
+		}
+		sessionID := c.openSession()
+		setRoundTrip(shortRoundTrip)
+		var clients errgroup.Group
+		var doneCount atomic.Int64
+		var isStopped atomic.Bool
+		for slot := range clientCount {
+			request := c.newInodeCreation(sessionID, newFileID(), nil)
+			request.Operation.Slot = uint32(slot)
+			clients.Go(func() (err error) {
+				for err == nil && !isStopped.Load() {
+					file := newFileID()
+					request = wire.DecodeStored[wire.ChangeNamespaceRequest](wire.MustMarshal(request))
+					request.Operation.Sequence++
+					request.GetCreate().File = file[:]
+					_, err = call(c, volumeShard, wire.ChangeNamespace, request)
+					doneCount.Add(1)
+				}
+				return err
+			})
+		}
+		time.Sleep(5 * shortRoundTrip)
+		setRoundTrip(longRoundTrip)
+		time.Sleep(roundCount * longRoundTrip)
+		doneCount.Store(0)
+		time.Sleep(roundCount * longRoundTrip)
+		assert.Greater(c, doneCount.Load()/roundCount, int64(clientCount/3), "creations per round")
+		isStopped.Store(true)
+		require.NoError(c, clients.Wait())
+	})
+}

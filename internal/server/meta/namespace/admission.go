@@ -7,18 +7,19 @@ import (
 	"github.com/blindfs/blindfs/internal/base/admission"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 )
 
-// A name change takes ten times as long to apply as a commit, and every commit and linearizable read of its shard waits for
-// the log ahead of it. So the log gets changes for changeDelay, and the others wait outside. See journal/admission.md.
+// Every commit and linearizable read of a shard waits until the log ahead of it has applied. So the log gets as many name changes
+// as keep that wait at changeDelay, and the others wait outside. See journal/admission.md.
 const (
 	changeDelay         = 5 * time.Millisecond
 	minUnappliedChanges = 64
 	maxUnappliedChanges = 4096
 )
 
-func newChangeGate() *admission.Gate {
-	return &admission.Gate{MinCost: minUnappliedChanges, MaxCost: maxUnappliedChanges, TargetDelay: changeDelay}
+func newChangeGate(group *consensus.Group) *admission.Gate {
+	return &admission.Gate{MinCost: minUnappliedChanges, MaxCost: maxUnappliedChanges, TargetDelay: changeDelay, MeasureLatency: group.GetApplyDelay}
 }
 
 // proposeChange proposes a client's change in its turn. Volumes take turns, and so do the devices of each.
