@@ -71,7 +71,9 @@ type Config struct {
 	Server *rpc.Server
 	// Executor runs the rounds, and must outlast the node. The default is one of its own.
 	Executor *executor.Executor
-	Logger   *slog.Logger
+	// Pacer tells whether the server has many busy clients. The default never does.
+	Pacer  *executor.Pacer
+	Logger *slog.Logger
 	// WallClock supplies Entry.Time. The default is time.Now.
 	WallClock func() time.Time
 	// NewStateMachine is called once for each group.
@@ -112,6 +114,7 @@ func (config Config) withDefaults() Config {
 	if config.WallClock == nil {
 		config.WallClock = time.Now
 	}
+	config.Pacer = cmp.Or(config.Pacer, &executor.Pacer{})
 	config.Memory = cmp.Or(config.Memory, &witness.Memory{})
 	if config.ListWitnesses == nil {
 		config.ListWitnesses = func(*Group) ([]string, error) { return nil, nil }

@@ -50,7 +50,7 @@ func (h *healthMonitor) recordConfirmation() {
 
 func (h *healthMonitor) tickContact() {
 	g := h.group
-	if g.reads.requestedBatch != nil {
+	if len(g.reads.requestedBatches) > 0 {
 		h.unconfirmedTickCount++
 	}
 	if current := g.leadership.Load(); current.isLeader {

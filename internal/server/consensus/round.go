@@ -2,6 +2,8 @@ package consensus
 
 // Proposals, reads and messages only queue. A round, on the executor, turns the queues of all groups into entries, read
 // index requests and one message per peer, and its records share one write of the log. So the cost of Raft is per round.
+// Under load, entries and read index requests therefore start every roundInterval, without waiting for earlier ones. Responses
+// never wait for that interval (journal/round-pacing.md).
 
 import (
 	"sync/atomic"
@@ -9,6 +11,18 @@ import (
 
 	"github.com/blindfs/blindfs/internal/base/executor"
 	"github.com/blindfs/blindfs/internal/base/failstop"
+)
+
+// roundInterval is the time after a round with proposals or reads at which work of urgencyPaced starts.
+const roundInterval = 700 * time.Microsecond
+
+// urgency says when the waiting commands or reads of a group start.
+type urgency uint8
+
+const (
+	urgencyNone      urgency = iota // not before some other event
+	urgencyPaced                    // after roundInterval, or with another group's
+	urgencyImmediate                // at once, unless the executors are paced
 )
 
 // roundScheduler runs a node's rounds and ticks.
@@ -20,33 +34,40 @@ type roundScheduler struct {
 
 	mutex     failstop.Mutex
 	dueGroups []*Group
+	// dueUrgency is the highest of dueGroups.
+	dueUrgency urgency
 
 	// The executor owns these.
-	takenGroups              []*Group
-	deferralTimer, tickTimer *executor.Timer
-	isDeferralTimerRunning   bool
-	nextTickTime             time.Time
+	takenGroups                             []*Group
+	intervalTimer, deferralTimer, tickTimer *executor.Timer
+	isDeferralTimerRunning                  bool
+	intervalEndTime, nextTickTime           time.Time
 }
 
 func (r *roundScheduler) initialize(n *Node) {
 	r.node = n
 	r.hook = n.executor.NewHook(r.runRound)
+	r.intervalTimer = n.executor.NewTimer(r.requestRound)
 	r.deferralTimer, r.tickTimer = n.executor.NewTimer(r.sendDeferred), n.executor.NewTimer(r.tickGroups)
 }
 
 // requestRound may be called on any goroutine.
 func (r *roundScheduler) requestRound() { r.hook.Schedule() }
 
-// addGroup makes the next round visit g, which is locked.
-func (r *roundScheduler) addGroup(g *Group) {
-	if g.isInNextRound {
+// addGroup makes a round visit g, which is locked, unless level is urgencyNone.
+func (r *roundScheduler) addGroup(g *Group, level urgency) {
+	if level <= g.roundUrgency {
 		return
 	}
-	g.isInNextRound = true
 	r.mutex.Lock()
-	r.dueGroups = append(r.dueGroups, g)
-	r.mutex.Unlock()
-	r.requestRound()
+	if g.roundUrgency == urgencyNone {
+		r.dueGroups = append(r.dueGroups, g)
+	}
+	isRaised := level > r.dueUrgency
+	g.roundUrgency, r.dueUrgency = level, max(r.dueUrgency, level)
+	if r.mutex.Unlock(); isRaised {
+		r.requestRound()
+	}
 }
 
 // runRound runs on the executor.
@@ -59,15 +80,30 @@ func (r *roundScheduler) runRound() {
 	}
 }
 
-func (r *roundScheduler) proposeDueGroups() {
+// takeDueGroups returns no group before the work of one is due, and then all.
+func (r *roundScheduler) takeDueGroups() []*Group {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.dueUrgency == urgencyNone {
+		return nil
+	}
+	now := r.node.executor.Now()
+	if delay := r.intervalEndTime.Sub(now); delay > 0 && (r.dueUrgency == urgencyPaced || r.node.config.Pacer.IsActive(now)) {
+		r.intervalTimer.Reset(delay)
+		return nil
+	}
+	r.intervalTimer.Stop()
+	r.intervalEndTime, r.dueUrgency = now.Add(roundInterval), urgencyNone
 	r.dueGroups, r.takenGroups = r.takenGroups[:0], r.dueGroups
-	r.mutex.Unlock()
-	for _, g := range r.takenGroups {
+	return r.takenGroups
+}
+
+func (r *roundScheduler) proposeDueGroups() {
+	for _, g := range r.takeDueGroups() {
 		if !g.lock() {
 			continue
 		}
-		g.isInNextRound = false
+		g.roundUrgency = urgencyNone
 		for g.proposer.proposeNextEntry() || g.reads.requestReadIndex() {
 			g.drainRaft()
 		}

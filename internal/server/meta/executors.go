@@ -8,11 +8,15 @@ import (
 )
 
 // startExecutors also creates the RPC server. The first executor runs Raft, applies commits and has the connections of the
-// metadata servers. The others, if there are any, share the remaining connections.
+// metadata servers. The others, if there are any, share the remaining connections. The first is then not paced, because a commit
+// passes it four times.
 func (s *Server) startExecutors() {
-	var pacer executor.Pacer
-	for range executor.GetDefaultCount() {
-		s.executors = append(s.executors, pacer.NewExecutor())
+	count := executor.GetDefaultCount()
+	if count > 1 {
+		s.executors = append(s.executors, executor.New())
+	}
+	for len(s.executors) < count {
+		s.executors = append(s.executors, s.pacer.NewExecutor())
 	}
 	s.pool.SetExecutor(s.executors[0])
 	s.rpcServer = rpc.NewServer(s.config.Logger, s.executors...)

@@ -72,6 +72,7 @@ type Server struct {
 	rpcServer *rpc.Server
 	// executors[0] runs Raft.
 	executors []*executor.Executor
+	pacer     executor.Pacer
 	node      *consensus.Node
 	features  *cluster.FeatureGate
 	gate      *access.Gate
@@ -173,6 +174,7 @@ func (s *Server) newNodeConfig(featureLevel uint32, ready <-chan struct{}) conse
 		Pool:              s.pool,
 		Server:            s.rpcServer,
 		Executor:          s.executors[0],
+		Pacer:             &s.pacer,
 		Logger:            config.Logger,
 		WallClock:         config.WallClock,
 		NewStateMachine:   s.newStateMachine,
