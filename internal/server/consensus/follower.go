@@ -13,8 +13,7 @@ import (
 // replicator tracks the replicas on the peers, and decides when each is sent its messages.
 type replicator struct {
 	group *Group
-	// followers is ordered by the last acknowledgement that helped to commit an entry. As many as half
-	// of the voters form a quorum with the leader.
+	// The order of followers breaks the ties of getPriority.
 	followers []*follower
 }
 

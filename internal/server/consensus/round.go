@@ -2,7 +2,7 @@ package consensus
 
 // Proposals, reads and messages only queue. A round, on the executor, turns the queues of all groups into entries, read
 // index requests and one message per peer, and its records share one write of the log. So the cost of Raft is per round.
-// Under load, entries and read index requests therefore start every roundInterval, without waiting for earlier ones. Responses
+// Under load, entries and read index requests therefore start at intervals, without waiting for earlier ones. Responses
 // never wait for that interval (journal/round-pacing.md).
 
 import (
@@ -13,15 +13,22 @@ import (
 	"github.com/blindfs/blindfs/internal/base/failstop"
 )
 
-// roundInterval is the time after a round with proposals or reads at which work of urgencyPaced starts.
-const roundInterval = 700 * time.Microsecond
+const (
+	// The interval between rounds with proposals or reads is the round trip to a quorum divided by roundsPerRoundTrip. So
+	// a request waits for a sixth of a round trip on average, and a congested network gets fewer packets.
+	roundsPerRoundTrip = 3
+	minRoundInterval   = 600 * time.Microsecond
+	maxRoundInterval   = 5 * time.Millisecond
+	// The round trip moves by 1/roundTripWeight toward each sample, and toward 0 in each tick, because only reads supply samples.
+	roundTripWeight = 16
+)
 
 // urgency says when the waiting commands or reads of a group start.
 type urgency uint8
 
 const (
 	urgencyNone      urgency = iota // not before some other event
-	urgencyPaced                    // after roundInterval, or with another group's
+	urgencyPaced                    // after the interval, or with another group's
 	urgencyImmediate                // at once, unless the executors are paced
 )
 
@@ -31,6 +38,10 @@ type roundScheduler struct {
 	hook *executor.Hook
 	// hasDeferredMessages is set if a follower has got a deferred message since the last round.
 	hasDeferredMessages atomic.Bool
+	// roundTrip is the recent mean time in which this leader's read indices were confirmed.
+	roundTrip atomic.Int64
+	// promotionCount is the highest peer.promotionNumber.
+	promotionCount atomic.Uint64
 
 	mutex     failstop.Mutex
 	dueGroups []*Group
@@ -76,8 +87,17 @@ func (r *roundScheduler) runRound() {
 	r.node.flushPeers()
 	if r.hasDeferredMessages.Swap(false) && !r.isDeferralTimerRunning {
 		r.isDeferralTimerRunning = true
-		r.deferralTimer.Reset(deferralInterval)
+		r.deferralTimer.Reset(max(time.Duration(r.roundTrip.Load()), deferralInterval))
 	}
+}
+
+// recordRoundTrip may be called on any goroutine.
+func (r *roundScheduler) recordRoundTrip(sample time.Duration) {
+	r.roundTrip.Add((int64(min(sample, roundsPerRoundTrip*maxRoundInterval)) - r.roundTrip.Load()) / roundTripWeight)
+}
+
+func (r *roundScheduler) getInterval() time.Duration {
+	return max(time.Duration(r.roundTrip.Load())/roundsPerRoundTrip, minRoundInterval)
 }
 
 // takeDueGroups returns no group before the work of one is due, and then all.
@@ -93,7 +113,7 @@ func (r *roundScheduler) takeDueGroups() []*Group {
 		return nil
 	}
 	r.intervalTimer.Stop()
-	r.intervalEndTime, r.dueUrgency = now.Add(roundInterval), urgencyNone
+	r.intervalEndTime, r.dueUrgency = now.Add(r.getInterval()), urgencyNone
 	r.dueGroups, r.takenGroups = r.takenGroups[:0], r.dueGroups
 	return r.takenGroups
 }
@@ -111,9 +131,9 @@ func (r *roundScheduler) proposeDueGroups() {
 	}
 }
 
-// sendDeferred queues the deferred messages of all groups.
+// sendDeferred queues the deferred messages of all groups. It ends the interval, because their packets can carry a round too.
 func (r *roundScheduler) sendDeferred() {
-	r.isDeferralTimerRunning = false
+	r.isDeferralTimerRunning, r.intervalEndTime = false, time.Time{}
 	for _, g := range r.node.getGroups() {
 		if g.replica.isHeld.Load() && g.lock() {
 			for _, f := range g.replicator.followers {
@@ -145,6 +165,7 @@ func (r *roundScheduler) tickGroups() {
 	}
 	r.node.measureHealth()
 	r.node.applyLoad.recordTick()
+	r.recordRoundTrip(0)
 	for _, g := range r.node.getGroups() {
 		if g.replica.isHeld.Load() && g.lock() {
 			g.tick()

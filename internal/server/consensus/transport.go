@@ -23,6 +23,8 @@ type peer struct {
 	surveyingIncarnation atomic.Uint64
 	// pendingChunkCount is the number of unanswered requests of all chunk streams.
 	pendingChunkCount atomic.Int32
+	// promotionNumber orders the peers by their last acknowledgement that helped to commit an entry of any group.
+	promotionNumber atomic.Uint64
 
 	hasMessages atomic.Bool
 	mutex       failstop.Mutex
