@@ -109,3 +109,74 @@ func TestExecutorAppliesOnlyUnderLightLoad(t *testing.T) {
 		}
 	})
 }
+
+const lanRoundTrip = 6 * time.Millisecond
+
+func runWithLAN(t *testing.T, options clusterOptions, test func(t *testing.T, c *testCluster)) {
+	options.segmentBytes = 16 << 20
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		c.network.SetFaults(simnet.Faults{MinDelay: lanRoundTrip / 2, MaxDelay: lanRoundTrip / 2})
+		c.setSyncDelay(0)
+		test(t, c)
+	})
+}
+
+// The times are simulated.
+func TestRequestsWaitForNoEarlierRound(t *testing.T) {
+	runWithLAN(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		const requestInterval = tickInterval / time.Duration(2*maxPromptCommandsPerTick)
+		c.commit("first")
+		g := c.waitForLeader(c.servers, 0).getGroup(0)
+		var requests sync.WaitGroup
+		for index := range 3 * tickInterval / requestInterval {
+			requests.Add(2)
+			start, isLoadMeasured := time.Now(), index*requestInterval > 2*tickInterval
+			checkLatency := func(err error) {
+				if assert.NoError(t, err); isLoadMeasured {
+					assert.LessOrEqual(t, time.Since(start), lanRoundTrip+lanRoundTrip/roundsPerRoundTrip)
+				}
+				requests.Done()
+			}
+			g.ProposeAsync([]byte("command"), func(_ any, err error) { checkLatency(err) })
+			g.StartRead(checkLatency)
+			time.Sleep(requestInterval)
+		}
+		requests.Wait()
+	})
+}
+
+func TestEarlierConfirmationDoesNotReleaseLaterRead(t *testing.T) {
+	runWithLAN(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		c.commit("first")
+		leader := c.waitForLeader(c.servers, 0)
+		earlier, later := make(chan error, 1), make(chan error, 1)
+		leader.getGroup(0).StartRead(func(err error) { earlier <- err })
+		time.Sleep(lanRoundTrip * 3 / 4)
+		c.network.PartitionOneWay([]string{leader.name}, listServerNames(c.listOthers(leader)))
+		leader.getGroup(0).StartRead(func(err error) { later <- err })
+		require.NoError(t, <-earlier)
+		require.Error(t, <-later)
+	})
+}
+
+func TestGroupsOfOneLeaderShareTheirQuorum(t *testing.T) {
+	runWithLAN(t, clusterOptions{serverCount: 5, groupCount: 6}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		require.Equal(t, leader, c.waitForLeader(c.servers, 5))
+		followers := c.listOthers(leader)
+		for _, expected := range [][]*testServer{followers[2:], followers[:2]} {
+			for _, s := range followers {
+				s.syncDelay.Store(int64(3 * lanRoundTrip))
+			}
+			for _, s := range expected {
+				s.syncDelay.Store(0)
+			}
+			c.commit("command")
+			time.Sleep(tickInterval)
+			start := time.Now()
+			require.NoError(t, proposeWithTimeout(leader.getGroup(5), "command"))
+			require.Equal(t, lanRoundTrip, time.Since(start))
+			time.Sleep(tickInterval)
+		}
+	})
+}
