@@ -1,7 +1,21 @@
-# win7 (open): delete-on-close does nothing after another client's rename
+# win7 and smb1: delete-on-close did nothing after another client's rename
 
-**Found by** a model testing SMB. It is the known issue smb1.
+**Found by** a model testing SMB. The handle's rename and deletion failed too. A model reading the code found that a rename back to the old name succeeded without effect,
+that a cancellation missed a deletion which was pending under the old name, and that queries returned the old path.
 
-**Cause.** A handle removes its file by name, and a file's inode does not record its entries, so the new name cannot be found. No fix was tried.
+**Cause.** A handle knew only the entry that it had opened, and a file's inode did not record its entries.
 
-**Test.** The one in `internal/frontend/smb/name_change_test.go` that is marked `smb1`, expected to fail.
+**Fix.** An inode records the directory of its last rename, and when it last lost a name in another way. A handle whose entry is gone lists that directory, if the inode has one name
+and has lost none since the open (`client/winfs/follow.go`). It then moves its locks on directories to the new path.
+
+**Rejected.**
+- A search by the client alone. It lists the whole volume, and cannot tell a rename from a new hard link and a removal, after which delete-on-close must spare the link.
+- Announcing renames through the lock table. Mounts, WebDAV and the SDK would not take part.
+
+**Cost.** Feature level 4, and up to 30 bytes in a renamed or removed inode. A query of the normalized name takes a lookup, as does `FileAllInformation` after any change of the inode.
+
+**Open, as smb1.**
+- With several hard links, the inode does not say which one has moved. That needs an identity in each entry, which backups and the mirror would have to carry. It was not built.
+- An idle handle keeps its locks on the old directories. Polling would take a lookup per handle and period, and would still leave a window.
+
+**Tests.** `internal/frontend/smb/foreign_rename_test.go`. Six of its tests failed before, and two are expected to fail. `TestStaleNameChangesNoOtherFile` now runs at feature level 3, where its refusal remains.

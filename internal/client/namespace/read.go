@@ -50,6 +50,19 @@ func (t *Tree) GetLinkCount(ctx context.Context, id format.FileID) (uint32, erro
 	return info.LinkCount, err
 }
 
+// StatNames is Stat with RenamedParent and RemovalIndex, and without the size and generations of a regular file.
+func (t *Tree) StatNames(ctx context.Context, id format.FileID) (Info, error) {
+	isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel4)
+	if err != nil {
+		return Info{}, err
+	}
+	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeUnexported: isSupported})
+	if err != nil {
+		return Info{}, err
+	}
+	return t.openChildInfo(ctx, id, view)
+}
+
 func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
 	request.Volume, request.Snapshot = uint64(t.volume.ID), t.volume.SnapshotID
 	return session.Call(ctx, t.volume.Client, t.volume.Shard, wire.GetInode, request)

@@ -2,11 +2,13 @@ package winfs
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -18,6 +20,9 @@ func (h *Handle) SetDeletePending(ctx context.Context, isPending bool) error {
 		var err error
 		if isPending {
 			err = h.checkDeletable(ctx, n)
+		}
+		if err == nil && n.isDeletePending() && h.streamName == "" {
+			err = h.followRenamesOfDeletions(ctx, n)
 		}
 		if err != nil {
 			return err
@@ -34,6 +39,16 @@ func (h *Handle) SetDeletePending(ctx context.Context, isPending bool) error {
 	})
 }
 
+// followRenamesOfDeletions updates the links that setDeletion compares.
+func (h *Handle) followRenamesOfDeletions(ctx context.Context, n *node) error {
+	for _, handle := range append(slices.Clone(n.deletions), h) {
+		if _, err := handle.followRename(ctx, n); err != nil && !isNameLost(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 func (n *node) isDeletePending() bool { return len(n.deletions) > 0 }
 
 // setDeletion adds or removes the name of handle in a copy of n.deletions.
@@ -48,13 +63,12 @@ func (n *node) setDeletion(handle *Handle, isPending bool) {
 
 // checkDeletable finds what would fail the removal, since clients ignore the status of a close.
 func (h *Handle) checkDeletable(ctx context.Context, n *node) error {
-	entry := h.getLink()
 	if h.streamName != "" {
 		return nil
-	} else if entry.isRoot() {
+	} else if h.getLink().isRoot() {
 		return ntstatus.CannotDelete
 	}
-	switch info, err := n.lookUpOwnEntry(ctx, entry); {
+	switch info, err := h.followRename(ctx, n); {
 	case err != nil:
 		return err
 	case getAttributes(info)&ReadOnly != 0:
@@ -79,11 +93,25 @@ func (v *volume) checkEmpty(ctx context.Context, directory format.FileID) error 
 
 // removeName removes the stream or entry of h, while the node still has its cluster locks.
 func (h *Handle) removeName(ctx context.Context, n *node) error {
-	entry := h.getLink()
 	if h.streamName != "" {
 		defer h.reportModification(ChangeStreamName)
 		return n.inodes.RemoveExtendedAttribute(ctx, n.id, streamPrefix+h.streamName)
 	}
+	for {
+		if err := h.removeEntry(ctx, n); !errors.Is(err, errcode.Conflict) {
+			return err
+		}
+		if _, err := h.followRename(ctx, n); errors.Is(err, ntstatus.FileDeleted) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// removeEntry fails with Conflict unless the link of h names its file.
+func (h *Handle) removeEntry(ctx context.Context, n *node) error {
+	entry := h.getLink()
 	err := n.volume.changeEntries(ctx, entry, location{}, func() error {
 		return n.inodes.ChangeWithin(ctx, namespace.Ancestry{entry.newCondition(n.id)}, func(conditional *vfs.Inodes) error {
 			if h.isDirectory {

@@ -46,6 +46,8 @@ type Info struct {
 	Attributes           Attributes
 	LinkCount            uint32
 	IsDeletePending      bool
+	// MayBeRenamed is set for a handle whose file may have been renamed since the open.
+	MayBeRenamed bool
 }
 
 // getDefaultAttributes returns the attributes of an inode whose DOSAttributes are 0.
@@ -105,6 +107,7 @@ func (h *Handle) describe(ctx context.Context, inode namespace.Info) (info Info,
 	} else {
 		info = h.node.volume.newInfo(inode)
 	}
+	info.MayBeRenamed = inode.ChangeIndex != h.openedChangeIndex
 	if fixed := h.fixedWriteTime.Load(); fixed != nil && fixed.Equal(inode.ExplicitModifyTime) && h.hasWrittenSinceFixedTime.Load() {
 		info.Write = *fixed
 	}
@@ -134,7 +137,7 @@ func (h *Handle) Stat(ctx context.Context) (info Info, err error) {
 	return info, err
 }
 
-// GetPath returns the path of the handle within its share, as it is stored. It follows only this client's renames.
+// GetPath returns the path of the handle within its share, as it is stored. It follows other clients' renames as of the last UpdatePath.
 func (h *Handle) GetPath() string {
 	names := h.getLink().names
 	if h.share.hasVolumeList() && !h.isVolumeList() {

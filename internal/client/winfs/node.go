@@ -168,10 +168,14 @@ func (n *node) publishClaims(ctx context.Context) error {
 // lookUpOwnEntry describes the node's file, and fails with FileRenamed if entry no longer names it.
 func (n *node) lookUpOwnEntry(ctx context.Context, entry link) (namespace.Info, error) {
 	info, err := n.inodes.Lookup(ctx, entry.getParent(), entry.getName())
-	if errors.Is(err, errcode.NotFound) || err == nil && info.ID != n.id {
+	if isMissing(err) || err == nil && info.ID != n.id {
 		err = ntstatus.FileRenamed
 	}
 	return info, err
+}
+
+func isMissing(err error) bool {
+	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.FileDeleted)
 }
 
 // checkLocks fails with LockLost if another client may have ignored a lock of the node.

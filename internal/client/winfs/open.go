@@ -200,11 +200,12 @@ func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) er
 	if h.isDirectory = o.target.info.Mode.IsDir() && o.streamName == ""; h.isDirectory {
 		h.listing = newListing()
 	}
+	h.openedRemovalIndex = o.target.info.RemovalIndex
 	err := n.passGate(ctx, exclusiveGate, func() (err error) {
 		if err = n.acquireClaims(ctx, h.claims); err == nil {
 			err = prepare(n)
 		}
-		if err == nil {
+		if h.openedChangeIndex = o.target.info.ChangeIndex; err == nil {
 			o.Info, err = h.describe(ctx, o.target.info)
 		}
 		if err != nil {

@@ -134,9 +134,15 @@ func (h *Handle) attemptNameChange(ctx context.Context, names []string, change n
 		if n.isDeletePending() {
 			return ntstatus.DeletePending
 		}
+		// A change between two names of the handle's file may send no request that would reveal a stale link.
+		if source := h.getLink(); source.isSameEntry(target.link) != (target.exists && target.info.ID == n.id) {
+			if _, err := h.followRename(ctx, n); err != nil && (!isNameLost(err) || source.isSameEntry(target.link)) {
+				return err
+			}
+		}
 		err := change(n, h.getLink(), target, requested)
 		if errors.Is(err, errcode.Conflict) || errors.Is(err, errcode.Exists) || errors.Is(err, errcode.NotFound) {
-			_, err = n.lookUpOwnEntry(ctx, h.getLink())
+			_, err = h.followRename(ctx, n)
 			return cmp.Or(err, errNameChanged)
 		}
 		return err

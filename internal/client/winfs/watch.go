@@ -170,11 +170,12 @@ func (h *Handle) WaitForChanges(ctx context.Context, filter ChangeFilter, isRecu
 			w.status = 0
 		}
 		v.mutex.Unlock()
-		if status != 0 {
+		switch {
+		case status != 0:
 			return nil, status
-		} else if len(changes) > 0 {
+		case len(changes) > 0:
 			return changes, nil
-		} else if failure != nil {
+		case failure != nil:
 			return nil, failure
 		}
 		err = waitForSignal(beginWait(), nil, updated)

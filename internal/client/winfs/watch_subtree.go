@@ -79,7 +79,7 @@ func (v *volume) scanSubtree(ctx context.Context, root format.FileID, includesCo
 					cancel()
 				}
 			})
-			if errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.FileDeleted) {
+			if isMissing(err) {
 				return nil // The removal has changed the generation of the parent.
 			}
 			return err

@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
@@ -96,16 +95,6 @@ func TestOneOfRacingRenamesToTwoSpellingsSucceeds(t *testing.T) {
 		}
 		renames.Wait()
 		assert.ElementsMatch(t, []error{nil, ntstatus.ObjectNameCollision}, errs)
-	})
-}
-
-func TestDeleteOnCloseFollowsOtherLaptopsRename(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
-		file, err := alice.Open(winfs.OpenRequest{Path: "brief", Access: winfs.Delete, ShareMode: winfs.ShareAll, Disposition: winfs.Create, Options: winfs.DeleteOnClose})
-		require.NoError(t, err)
-		require.NoError(t, bob.openFile("brief", winfs.Delete, winfs.ShareAll).Rename("moved", false))
-		err = file.Close()
-		knownbug.ExpectFailure(t, "smb1", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

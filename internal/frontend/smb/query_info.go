@@ -51,7 +51,7 @@ var fileClasses = map[uint8]infoClass{
 		return message.Encode(info.Attributes, uint32(0))
 	})},
 	message.ClassCompression:   {0, 0, fromInfo(func(_ *request, _ *open, info winfs.Info) []byte { return message.Encode(info.Size, uint64(0)) })},
-	message.ClassAll:           {104, winfs.ReadAttributes, fromInfo(encodeAllInformation)},
+	message.ClassAll:           {104, winfs.ReadAttributes, queryAllInformation},
 	message.ClassEA:            {0, 0, fromConstant(uint32(0))},
 	message.ClassAlignment:     {0, 0, fromConstant(uint32(0))},
 	message.ClassFullEA:        {0, 0, fromError(ntstatus.NoEAsOnFile)},
@@ -60,9 +60,10 @@ var fileClasses = map[uint8]infoClass{
 	message.ClassPosition:      {0, 0, func(_ *request, o *open) ([]byte, error) { return message.Encode(o.position.Load()), nil }},
 	message.ClassMode:          {0, 0, func(_ *request, o *open) ([]byte, error) { return message.Encode(o.mode.Load()), nil }},
 	message.ClassStream:        {32, 0, (*request).queryStreams},
-	message.ClassNormalizedName: {8, 0, func(_ *request, o *open) ([]byte, error) {
+	message.ClassNormalizedName: {8, 0, func(r *request, o *open) ([]byte, error) {
+		err := o.UpdatePath(r.ctx)
 		name := message.EncodeText(o.GetPath())
-		return message.Encode(uint32(len(name)), name), nil
+		return message.Encode(uint32(len(name)), name), err
 	}},
 }
 
@@ -88,12 +89,16 @@ func newStandardInformation(info winfs.Info) message.StandardInformation {
 	}
 }
 
-func encodeAllInformation(_ *request, o *open, info winfs.Info) []byte {
+func queryAllInformation(r *request, o *open) ([]byte, error) {
+	info, err := o.Stat(r.ctx)
+	if err == nil && info.MayBeRenamed {
+		err = o.UpdatePath(r.ctx)
+	}
 	name := message.EncodeText(winfs.Separator + o.GetPath())
 	return message.Encode(message.AllInformation{
 		Basic: newBasicInformation(info), Standard: newStandardInformation(info), IndexNumber: info.ID, AccessFlags: uint32(o.GetAccess()),
 		CurrentByteOffset: o.position.Load(), Mode: o.mode.Load(), FileNameLength: uint32(len(name)),
-	}, name)
+	}, name), err
 }
 
 func (r *request) queryStreams(o *open) ([]byte, error) {

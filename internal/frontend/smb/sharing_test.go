@@ -11,6 +11,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -94,8 +95,11 @@ func TestPendingDeletionHoldsBetweenLaptops(t *testing.T) {
 	})
 }
 
+// Below feature level 4, a handle cannot follow another client's rename.
 func TestStaleNameChangesNoOtherFile(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, _ *simcluster.Cluster, alice, bob *laptop) {
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{FeatureLevel: format.FeatureLevel3}, func(t *testing.T, cluster *simcluster.Cluster) {
+		alice, bob := startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob")
 		stale, err := alice.Open(winfs.OpenRequest{Path: "brief", Access: winfs.Delete, ShareMode: winfs.ShareAll, Disposition: winfs.Create, Options: winfs.DeleteOnClose})
 		require.NoError(t, err)
 		require.NoError(t, bob.openFile("brief", winfs.Delete, winfs.ShareAll).Rename("moved", false))

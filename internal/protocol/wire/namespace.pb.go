@@ -159,6 +159,10 @@ type Inode struct {
 	TrashSnapshot uint64 `protobuf:"varint,85,opt,name=trash_snapshot,json=trashSnapshot,proto3" json:"trash_snapshot,omitempty"`
 	// From feature level 4 on: the change index at which an import last linked or unlinked the inode. Its earlier trash records are stale.
 	StaleTrashIndex uint64 `protobuf:"varint,140,opt,name=stale_trash_index,json=staleTrashIndex,proto3" json:"stale_trash_index,omitempty"`
+	// From feature level 4 on: the directory in which a rename last gave the inode a name, and the change index at which it
+	// last lost a name other than by its own rename. Backups store neither.
+	RenamedParent []byte `protobuf:"bytes,150,opt,name=renamed_parent,json=renamedParent,proto3" json:"renamed_parent,omitempty"`
+	RemovalIndex  uint64 `protobuf:"varint,151,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -319,6 +323,20 @@ func (x *Inode) GetTrashSnapshot() uint64 {
 func (x *Inode) GetStaleTrashIndex() uint64 {
 	if x != nil {
 		return x.StaleTrashIndex
+	}
+	return 0
+}
+
+func (x *Inode) GetRenamedParent() []byte {
+	if x != nil {
+		return x.RenamedParent
+	}
+	return nil
+}
+
+func (x *Inode) GetRemovalIndex() uint64 {
+	if x != nil {
+		return x.RemovalIndex
 	}
 	return 0
 }
@@ -803,9 +821,11 @@ type GetInodeRequest struct {
 	// As in LookupRequest.
 	Snapshot uint64 `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Without it, a TRASHED inode gives FileDeleted. It needs feature level 3.
-	AllowTrashed  bool `protobuf:"varint,80,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowTrashed bool `protobuf:"varint,80,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
+	// Also returns the fields of the inode that backups do not store. It needs feature level 4.
+	IncludeUnexported bool `protobuf:"varint,150,opt,name=include_unexported,json=includeUnexported,proto3" json:"include_unexported,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetInodeRequest) Reset() {
@@ -876,6 +896,13 @@ func (x *GetInodeRequest) GetSnapshot() uint64 {
 func (x *GetInodeRequest) GetAllowTrashed() bool {
 	if x != nil {
 		return x.AllowTrashed
+	}
+	return false
+}
+
+func (x *GetInodeRequest) GetIncludeUnexported() bool {
+	if x != nil {
+		return x.IncludeUnexported
 	}
 	return false
 }
@@ -1848,6 +1875,8 @@ type NamespaceCommand struct {
 	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	// Set with each change from feature level 4 on: the file audit keeps every entry that a rename or removal takes from a file.
 	AuditsEveryEntry bool `protobuf:"varint,141,opt,name=audits_every_entry,json=auditsEveryEntry,proto3" json:"audits_every_entry,omitempty"`
+	// Set with each change from feature level 4 on: it updates Inode.renamed_parent and Inode.removal_index.
+	TracksNames bool `protobuf:"varint,150,opt,name=tracks_names,json=tracksNames,proto3" json:"tracks_names,omitempty"`
 	// The device to which the file audit attributes the change.
 	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
@@ -1991,6 +2020,13 @@ func (x *NamespaceCommand) GetHasTrash() bool {
 func (x *NamespaceCommand) GetAuditsEveryEntry() bool {
 	if x != nil {
 		return x.AuditsEveryEntry
+	}
+	return false
+}
+
+func (x *NamespaceCommand) GetTracksNames() bool {
+	if x != nil {
+		return x.TracksNames
 	}
 	return false
 }
@@ -3200,7 +3236,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xbb\b\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x89\t\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3224,7 +3260,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\rtrash_version\x18R \x01(\x04R\ftrashVersion\x12*\n" +
 	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12%\n" +
 	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12+\n" +
-	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x12\x16\n" +
+	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x12&\n" +
+	"\x0erenamed_parent\x18\x96\x01 \x01(\fR\rrenamedParent\x12$\n" +
+	"\rremoval_index\x18\x97\x01 \x01(\x04R\fremovalIndex\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -3279,7 +3317,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\fChangedInode\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.blindfs.InodeR\x05inode\x12+\n" +
-	"\x11lease_incarnation\x18\x03 \x01(\x04R\x10leaseIncarnation\"\xdd\x01\n" +
+	"\x11lease_incarnation\x18\x03 \x01(\x04R\x10leaseIncarnation\"\x8d\x02\n" +
 	"\x0fGetInodeRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\x1d\n" +
@@ -3287,7 +3325,8 @@ const file_namespace_proto_rawDesc = "" +
 	"omit_state\x18\x03 \x01(\bR\tomitState\x12>\n" +
 	"\x1binclude_extended_attributes\x18\x04 \x01(\bR\x19includeExtendedAttributes\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\x04R\bsnapshot\x12#\n" +
-	"\rallow_trashed\x18P \x01(\bR\fallowTrashed\"\xdb\x01\n" +
+	"\rallow_trashed\x18P \x01(\bR\fallowTrashed\x12.\n" +
+	"\x12include_unexported\x18\x96\x01 \x01(\bR\x11includeUnexported\"\xdb\x01\n" +
 	"\x13ResolveNamesRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12'\n" +
 	"\x05steps\x18\x02 \x03(\v2\x11.blindfs.EntryKeyR\x05steps\x12\x1d\n" +
@@ -3406,7 +3445,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xcf\t\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xf3\t\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
@@ -3420,7 +3459,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
 	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
 	"\thas_trash\x18S \x01(\bR\bhasTrash\x12-\n" +
-	"\x12audits_every_entry\x18\x8d\x01 \x01(\bR\x10auditsEveryEntry\x120\n" +
+	"\x12audits_every_entry\x18\x8d\x01 \x01(\bR\x10auditsEveryEntry\x12\"\n" +
+	"\ftracks_names\x18\x96\x01 \x01(\bR\vtracksNames\x120\n" +
 	"\x06author\x18Z \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12+\n" +
 	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
 	"\vshard_count\x18U \x01(\rR\n" +

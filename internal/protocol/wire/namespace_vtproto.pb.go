@@ -50,6 +50,22 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.RenamedParent) > 0 {
+		i -= len(m.RenamedParent)
+		copy(dAtA[i:], m.RenamedParent)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenamedParent)))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.StaleTrashIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleTrashIndex))
 		i--
@@ -617,6 +633,18 @@ func (m *GetInodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludeUnexported {
+		i--
+		if m.IncludeUnexported {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AllowTrashed {
 		i--
@@ -2339,6 +2367,18 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.TracksNames {
+		i--
+		if m.TracksNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AuditsEveryEntry {
 		i--
 		if m.AuditsEveryEntry {
@@ -3023,6 +3063,13 @@ func (m *Inode) SizeVT() (n int) {
 	if m.StaleTrashIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleTrashIndex))
 	}
+	l = len(m.RenamedParent)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovalIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3200,6 +3247,9 @@ func (m *GetInodeRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Snapshot))
 	}
 	if m.AllowTrashed {
+		n += 3
+	}
+	if m.IncludeUnexported {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3862,6 +3912,9 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AuditsEveryEntry {
+		n += 3
+	}
+	if m.TracksNames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4645,6 +4698,56 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StaleTrashIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamedParent", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenamedParent = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalIndex", wireType)
+			}
+			m.RemovalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5819,6 +5922,26 @@ func (m *GetInodeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowTrashed = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeUnexported", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeUnexported = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9967,6 +10090,26 @@ func (m *NamespaceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AuditsEveryEntry = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,7 +33,9 @@ func (s *service) getInode(ctx context.Context, _ rpc.Peer, request *wire.GetIno
 	if err != nil {
 		return nil, err
 	}
-	clearUnexportedFields(views[0].Inode) // An incremental backup stores the view.
+	if !request.IncludeUnexported {
+		clearUnexportedFields(views[0].Inode) // An incremental backup stores the view.
+	}
 	return views[0], nil
 }
 

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"bytes"
+
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -54,6 +56,9 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 		if child.Type == wire.Inode_DIRECTORY {
 			parent.SubdirectoryCount--
 		}
+		if t.command.GetTracksNames() && !t.isRenamed(previous.Child) {
+			child.RemovalIndex = t.getChangeIndex()
+		}
 		t.storeChangedInode(format.FileID(previous.Child), child)
 	}
 	if value == nil {
@@ -69,11 +74,20 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 			child.Parent = key.Parent
 			parent.SubdirectoryCount++
 		}
+		if t.command.GetTracksNames() && t.isRenamed(value.Child) {
+			child.RenamedParent = key.Parent
+		}
 		t.storeChangedInode(format.FileID(value.Child), child)
 		// Only the known fields are stored, so the size limits hold.
 		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
 	}
 	t.storeChangedDirectory(parentID, parent)
+}
+
+// isRenamed reports whether the command is a rename that gives file a new name.
+func (t treeWriter) isRenamed(file []byte) bool {
+	rename := t.command.GetChange().GetRename()
+	return bytes.Equal(file, rename.GetDestinationValue().GetChild()) || bytes.Equal(file, rename.GetSourceValue().GetChild())
 }
 
 // storeChangedDirectory follows a change of the entries of directory.

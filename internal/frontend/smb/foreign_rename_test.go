@@ -1,0 +1,166 @@
+package smb_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/client/winfs"
+	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
+	"github.com/blindfs/blindfs/internal/frontend/smb/message"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/smbclient"
+)
+
+// renameFixture has the file /inbox/brief, the empty directory /archive/2026, and a client without SMB.
+type renameFixture struct {
+	*testing.T
+	alice, bob *laptop
+	other      *vfs.Volume
+}
+
+func runRenameTest(t *testing.T, test func(renameFixture)) {
+	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
+		other := openVolume(t, dialWithoutTimeout(cluster, "sdk"))
+		require.NoError(t, other.Mkdir(t.Context(), "/inbox", 0o755))
+		require.NoError(t, other.MkdirAll(t.Context(), "/archive/2026", 0o755))
+		alice.writeFile(`inbox\brief`, "text")
+		test(renameFixture{t, alice, bob, other})
+	})
+}
+
+func (f renameFixture) openBrief(options winfs.Options) *smbclient.File {
+	file, err := f.alice.Open(winfs.OpenRequest{Path: `inbox\brief`, Access: winfs.Delete | winfs.ReadAttributes, ShareMode: winfs.ShareAll, Disposition: winfs.Open, Options: options})
+	require.NoError(f, err)
+	return file
+}
+
+func (f renameFixture) renameEntry(oldPath, newPath string) {
+	require.NoError(f, f.other.Rename(f.Context(), oldPath, newPath))
+}
+
+func (f renameFixture) requireNames(directory string, expected ...string) {
+	f.Helper()
+	entries, err := f.other.ReadDir(f.Context(), directory)
+	require.NoError(f, err)
+	var actual []string
+	for _, entry := range entries {
+		actual = append(actual, entry.Name())
+	}
+	require.ElementsMatch(f, expected, actual)
+}
+
+func (f renameFixture) requirePath(file *smbclient.File, class uint8, expected string) {
+	f.Helper()
+	response, err := file.Call(message.QueryInfo, message.QueryInfoRequest{StructureSize: 41, InfoType: 1, FileInfoClass: class, OutputBufferLength: 999, FileID: file.ID})
+	require.NoError(f, err)
+	require.Contains(f, string(response.Bytes), string(message.EncodeText(expected)))
+}
+
+func TestDeleteOnCloseFollowsOtherLaptopsRename(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(winfs.DeleteOnClose)
+		require.NoError(f, f.bob.openFile(`inbox\brief`, winfs.Delete, winfs.ShareAll).Rename(`archive\2026\moved`, false))
+		f.bob.writeFile(`inbox\brief`, "new")
+		require.NoError(f, file.Close())
+		f.requireNames("/archive/2026")
+		require.Equal(f, "new", f.bob.readFile(`inbox\brief`))
+	})
+}
+
+func TestDeletionFollowsRenamesOutOfRemovedDirectory(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		deleter, lastHandle := f.openBrief(0), f.openBrief(0)
+		f.renameEntry("/inbox/brief", "/archive/2026/first")
+		require.NoError(f, f.other.Remove(f.Context(), "/inbox"))
+		time.Sleep(time.Minute) // The directory enters the trash.
+		require.NoError(f, deleter.SetInfo(message.ClassDisposition, true))
+		require.NoError(f, deleter.Close())
+		f.renameEntry("/archive/2026/first", "/archive/second")
+		require.NoError(f, lastHandle.Close())
+		f.requireNames("/archive", "2026")
+		require.NoError(f, f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false))
+	})
+}
+
+func TestCancellationOfDeletionFollowsRename(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		deleter := f.openBrief(winfs.DeleteOnClose)
+		f.renameEntry("/inbox/brief", "/inbox/moved")
+		canceller := f.alice.openFile(`inbox\moved`, winfs.Delete, winfs.ShareAll)
+		require.NoError(f, deleter.Close())
+		require.NoError(f, canceller.SetInfo(message.ClassDisposition, false))
+		require.NoError(f, canceller.Close())
+		f.requireNames("/inbox", "moved")
+	})
+}
+
+func TestRenameFollowsOtherClientsRename(t *testing.T) {
+	for name, path := range map[string]string{"new name": "final", "original name": "brief", "current name": "moved"} {
+		t.Run(name, func(t *testing.T) {
+			runRenameTest(t, func(f renameFixture) {
+				file := f.openBrief(0)
+				f.renameEntry("/inbox/brief", "/inbox/moved")
+				require.NoError(f, file.Rename(`inbox\`+path, false))
+				f.requireNames("/inbox", path)
+			})
+		})
+	}
+}
+
+func TestDirectoryHandleFollowsOtherClientsRename(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		directory := f.alice.openFile("inbox", winfs.Delete, winfs.ShareAll)
+		f.renameEntry("/inbox", "/archive/2026/inbox")
+		require.NoError(f, directory.Rename("sent", false))
+		f.requireNames("/sent", "brief")
+	})
+}
+
+func TestPathOfHandleFollowsOtherClientsRenames(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(0)
+		f.renameEntry("/inbox/brief", "/archive/2026/moved")
+		f.requirePath(file, message.ClassAll, `\archive\2026\moved`)
+		require.NoError(f, f.bob.openFile("inbox", winfs.Delete, winfs.ShareAll).Rename("sent", false))
+		require.Equal(f, ntstatus.AccessDenied, f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false))
+		f.renameEntry("/archive", "/closed")
+		f.requirePath(file, message.ClassNormalizedName, `closed\2026\moved`)
+	})
+}
+
+func TestDeleteOnCloseSparesRenamedHardLink(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(winfs.DeleteOnClose)
+		require.NoError(f, f.other.Link(f.Context(), "/inbox/brief", "/inbox/link"))
+		require.NoError(f, f.other.Remove(f.Context(), "/inbox/brief"))
+		f.renameEntry("/inbox/link", "/inbox/published")
+		require.Equal(f, ntstatus.FileRenamed, file.Close())
+		f.requireNames("/inbox", "published")
+	})
+}
+
+func TestDeleteOnCloseFollowsRenameOfOneOfTwoHardLinks(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		require.NoError(f, f.other.Link(f.Context(), "/inbox/brief", "/inbox/link"))
+		file := f.openBrief(winfs.DeleteOnClose)
+		f.renameEntry("/inbox/brief", "/inbox/moved")
+		err := file.Close()
+		require.Equal(f, "text", f.bob.readFile(`inbox\link`))
+		knownbug.ExpectFailure(f, "smb1", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestIdleHandlePreventsRenameOfItsNewDirectory(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		f.openBrief(0)
+		f.renameEntry("/inbox/brief", "/archive/moved")
+		time.Sleep(time.Minute)
+		err := f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false)
+		knownbug.ExpectFailure(f, "smb1", func(t require.TestingT) { require.Equal(t, ntstatus.AccessDenied, err) })
+	})
+}
