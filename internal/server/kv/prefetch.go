@@ -12,8 +12,8 @@ const (
 func (s *Store) GetMissCount() uint64 { return s.missCount.Load() }
 
 // Prefetch loads what read reads into the caches, for a following View or Update, which also returns any I/O
-// error. It delays no Update while it waits for the disk. In exchange, each call to the Reader can see another
-// state, and Scan misses recent writes.
+// error. It runs beside an Update, and delays none while it waits for the disk. In exchange, each call to the Reader
+// can see another state, and can miss recent writes.
 func (s *Store) Prefetch(read func(Reader)) { s.runPrefetch(read) }
 
 // StartPrefetch runs Prefetch for each index below count, which is positive, concurrently and in the background.
@@ -70,21 +70,27 @@ func (s *Store) runPrefetch(read func(Reader)) (missCount uint64) {
 }
 
 func (r *prefetchReader) Get(key []byte) []byte {
-	s := r.store
-	s.mutex.RLock()
-	value, isInMemory := s.getFromMemory(key)
+	s, hash := r.store, hashKey(key)
+	if s.mutex.TryRLock() {
+		value, isBuffered := s.active.get(hash, key)
+		if s.mutex.RUnlock(); isBuffered {
+			return value
+		}
+	}
+	s.layerMutex.RLock()
+	value, isInMemory := s.getFromLowerLayers(hash, key)
 	cacheOwner, writeBackCount := s.cacheOwner, s.writeBackCount
-	s.mutex.RUnlock()
+	s.layerMutex.RUnlock()
 	if isInMemory {
 		return value
 	}
 	r.missCount++
 	value = s.getFromPebble(key)
 
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.layerMutex.RLock()
+	defer s.layerMutex.RUnlock()
 	// A write-back that has finished since, or that is copying key, may have cached a newer value.
-	if _, isFrozen := s.frozen.get(hashKey(key), key); !isFrozen && s.writeBackCount == writeBackCount {
+	if _, isFrozen := s.frozen.get(hash, key); !isFrozen && s.writeBackCount == writeBackCount {
 		s.db.cache.put(cacheOwner, key, value)
 	}
 	return value

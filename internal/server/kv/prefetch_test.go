@@ -64,6 +64,24 @@ func TestPrefetchNeitherDelaysNorHidesConcurrentUpdate(t *testing.T) {
 	})
 }
 
+func TestPrefetchRunsBesideUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openUncachedStore(t, func(*Store) error { return nil })
+		require.NoError(t, store.Update(2, 1, func(w Writer) {
+			w.Set(uncachedKey, encodeInteger(2))
+			store.Prefetch(func(r Reader) {
+				r.Get(uncachedKey)
+				r.Get(encodeInteger(98))
+			})
+			require.NotNil(t, w.Get(encodeInteger(98)))
+		}))
+		require.Zero(t, store.GetMissCount())
+		requireUncachedKeyIndex(t, store, 2)
+		require.NoError(t, store.db.runExclusively(store.writeBack))
+		requireUncachedKeyIndex(t, store, 2)
+	})
+}
+
 func TestPrefetchErrorFailsDatabase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openUncachedStore(t, func(*Store) error { return syscall.EIO })

@@ -112,7 +112,9 @@ func (r *Restorer) Commit() error {
 		}
 		r.paths = nil // Pebble has moved the files.
 		s.db.dirtyBytes.Add(-s.active.size)
+		s.layerMutex.Lock()
 		s.active, s.cacheOwner = newBuffer(0), s.db.lastID.Add(1)
+		s.layerMutex.Unlock()
 		s.written = r.applied
 		s.setApplied(r.applied)
 		return nil

@@ -39,11 +39,14 @@ type Store struct {
 	db    *DB
 	group uint32
 
-	mutex      sync.RWMutex
-	active     *buffer
+	mutex   sync.RWMutex
+	active  *buffer
+	applied position
+
+	// layerMutex is taken after mutex when the following fields change, so either permits reading them.
+	layerMutex sync.RWMutex
 	frozen     *buffer // empty unless a write-back is running
-	applied    position
-	cacheOwner uint64 // replaced by a restore, which invalidates the cached values
+	cacheOwner uint64  // replaced by a restore, which invalidates the cached values
 	// writeBackCount is the number of write-backs that have finished.
 	writeBackCount uint64
 
@@ -166,6 +169,11 @@ func (s *Store) getFromMemory(key []byte) (value []byte, ok bool) {
 	if value, ok = s.active.get(hash, key); ok {
 		return value, true
 	}
+	return s.getFromLowerLayers(hash, key)
+}
+
+// getFromLowerLayers reads the frozen buffer and the cache. It requires mutex or layerMutex.
+func (s *Store) getFromLowerLayers(hash uint64, key []byte) (value []byte, ok bool) {
 	if value, ok = s.frozen.get(hash, key); ok {
 		return value, true
 	}

@@ -61,7 +61,9 @@ func (db *DB) writeBackStores() error {
 // writeBack moves the active buffer to Pebble and the cache. It requires DB.writeLock.
 func (s *Store) writeBack() error {
 	s.mutex.Lock()
+	s.layerMutex.Lock()
 	s.active, s.frozen = s.frozen, s.active
+	s.layerMutex.Unlock()
 	applied := s.applied
 	s.mutex.Unlock()
 
@@ -101,8 +103,10 @@ func (s *Store) writeBack() error {
 	// This buffer is the next active one. Sizing it here saves rehashing within Update.
 	empty := newBuffer(frozen.recordCount)
 	s.mutex.Lock()
+	s.layerMutex.Lock()
 	s.frozen = empty
 	s.writeBackCount++
+	s.layerMutex.Unlock()
 	s.mutex.Unlock()
 	s.db.dirtyBytes.Add(-frozen.size)
 	return nil
