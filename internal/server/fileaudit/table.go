@@ -33,7 +33,8 @@ const (
 	// MaxDeviceRecords limits the records of one device in one volume.
 	MaxDeviceRecords = 1 << 20
 
-	deviceKeySize = 1 + 8 + 16
+	deviceKeySize    = 1 + 8 + 16
+	maxRecordKeySize = deviceKeySize + 4 + 4 + format.IDSize + 1 + binary.MaxVarintLen64 + format.IDSize
 	// maxExpiredRecords bounds one command, and maxCheckedDevices one read.
 	maxExpiredRecords = 1024
 	maxCheckedDevices = 256
@@ -41,7 +42,7 @@ const (
 )
 
 func encodeVolumeKey(prefix byte, volume uint64, suffix []byte) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{prefix}, volume), suffix...)
+	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, deviceKeySize), prefix), volume), suffix...)
 }
 
 func replacePrefix(prefix byte, key []byte) []byte { return slices.Concat([]byte{prefix}, key[1:]) }
@@ -86,6 +87,11 @@ func (w *Writer) AddEntryRecord(record *wire.FileAuditRecord, serviceTime time.D
 	}
 }
 
+// PrefetchName reads the name of file, which each new record of it changes.
+func PrefetchName(reader kv.Reader, volume uint64, file []byte) {
+	reader.Get(encodeVolumeKey(prefixName, volume, file))
+}
+
 // FindRenamedEntry returns the source of the last rename of file, if the audit has one.
 func FindRenamedEntry(reader kv.Reader, volume uint64, file []byte) (parent, sealedName []byte) {
 	name := wire.DecodeStored[wire.FileAuditName](reader.Get(encodeVolumeKey(prefixName, volume, file)))
@@ -93,10 +99,13 @@ func FindRenamedEntry(reader kv.Reader, volume uint64, file []byte) (parent, sea
 }
 
 func (w *Writer) addRecord(record *wire.FileAuditRecord, serviceTime time.Duration, keySuffix []byte) {
-	key := binary.BigEndian.AppendUint32(replacePrefix(prefixRecord, w.deviceKey), uint32(serviceTime/time.Hour))
+	key := encodeHourKey(w.deviceKey, uint32(serviceTime/time.Hour))
 	key = binary.BigEndian.AppendUint32(key, uint32(record.TimeNs/int64(time.Hour)))
 	key = append(binary.AppendUvarint(append(append(key, record.File...), byte(record.Action)), record.Snapshot), keySuffix...)
-	if w.tx.Get(key) == nil {
+	// Each record refers to its file's name, so a new file needs no read of key. Only the purge of a volume, which then gets no
+	// CREATE, can leave a record without a name.
+	isNewFile := record.Action == wire.FileAuditRecord_CREATE && kv.Get(w.tx, encodeVolumeKey(prefixName, w.volume, record.File)) == nil
+	if isNewFile || w.tx.Get(key) == nil {
 		w.tx.Set(key, wire.MustMarshal(record))
 		w.updateName(record.File, func(name *wire.FileAuditName) { name.ReferenceCount++ })
 		if w.device.RecordCount++; w.device.RecordCount == 1 || bytes.Compare(key, w.device.FirstKey) < 0 {
@@ -219,7 +228,7 @@ func ApplyRecords(tx kv.Writer, request *wire.RecordFileAuditRequest, hasInode I
 }
 
 func encodeHourKey(deviceKey []byte, serviceHour uint32) []byte {
-	return binary.BigEndian.AppendUint32(replacePrefix(prefixRecord, deviceKey), serviceHour)
+	return binary.BigEndian.AppendUint32(append(append(make([]byte, 0, maxRecordKeySize), prefixRecord), deviceKey[1:]...), serviceHour)
 }
 
 // FindExpired checks some devices from cursor on, which is nil at first. command is nil if none has expired records, and next

@@ -123,6 +123,8 @@ func (m shardMachine) Prefetch(reader kv.Reader, command []byte) {
 	var request wire.CommitRequest
 	switch {
 	case len(command) == 0:
+	case commandKind(command[0]) >= firstNamespaceKind:
+		namespace.Prefetch(reader, command)
 	case commandKind(command[0]) == kindCommit && request.UnmarshalVTUnsafe(command[1:]) == nil:
 		m.PrefetchCommit(reader, &request)
 	case commandKind(command[0]) == kindLimitedCommit && limited.UnmarshalVTUnsafe(command[1:]) == nil && limited.Commit != nil:

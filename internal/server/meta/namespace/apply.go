@@ -35,18 +35,23 @@ func encodeCommand(command *wire.NamespaceCommand) []byte {
 	return append([]byte{commandKind}, wire.MustMarshal(command)...)
 }
 
+// decodeCommand reports whether encoded is well-formed. command then aliases it.
+func decodeCommand(command *wire.NamespaceCommand, encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0] == commandKind && command.UnmarshalVTUnsafe(encoded[1:]) == nil
+}
+
 // Apply executes one namespace command of a shard's Raft log. It is deterministic, and accepts
 // arbitrary bytes.
 func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	var command wire.NamespaceCommand
-	if len(encoded) == 0 || encoded[0] != commandKind || command.UnmarshalVTUnsafe(encoded[1:]) != nil {
+	if !decodeCommand(&command, encoded) {
 		return result{err: errcode.New(errcode.InvalidArgument, "namespace command of %d bytes is malformed", len(encoded))}
 	}
-	tx = &preservingWriter{Writer: tx}
-	now := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}
 	if command.GetChange() != nil {
 		return applyChange(tx, entry, &command)
 	}
+	tx = &preservingWriter{Writer: tx}
+	now := cleanupTime{entry.Time, time.Duration(command.ServiceTimeNs)}
 	openTree := func(volume uint64) treeWriter {
 		return newTreeWriter(tx, format.VolumeID(volume), entry).withCommand(&command)
 	}
@@ -87,6 +92,9 @@ func applyChange(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCom
 	}
 	if err := fence.CheckNotFrozen(); !duplicate && err != nil {
 		return result{err: err} // The operation stays pending, as if the request were lost.
+	}
+	if fence.HasSnapshots() {
+		tx = &preservingWriter{Writer: tx, volume: format.VolumeID(request.Volume), fence: fence}
 	}
 
 	outcome := &wire.NamespaceOutcome{}

@@ -239,6 +239,7 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := &testShard{maps.Clone(populated.records), populated.index}
+		Prefetch(s, first)
 		s.applyCommand(first)
 		s.applyCommand(second)
 		s.checkInvariants(t)

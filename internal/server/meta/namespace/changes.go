@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -20,8 +21,10 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 	if t.findInode(file) != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "inode %s already exists", file)
 	}
+	var parent *wire.Inode
 	if create.Key != nil {
-		if err := t.checkNameUnused(create.Key); err != nil {
+		var err error
+		if parent, err = t.getParentOfUnusedName(create.Key); err != nil {
 			if create.Type == wire.Inode_FILE {
 				getOrphanQueue().addItem(t.tx, queueItem{address: address{t.volume, file}})
 			}
@@ -41,23 +44,27 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		Generation:   1,
 		IsFromSpare:  create.IsFromSpare,
 	}
-	// This bypasses the orphan queue, because the link or hold follows at once.
-	t.tx.Set(t.encodeKey(prefixInode, file), wire.MustMarshal(inode))
 	if create.Key != nil {
-		t.setEntry(create.Key, &wire.EntryValue{Child: create.File, SealedName: create.SealedName})
+		t.storeEntry(create.Key, &wire.EntryValue{Child: create.File, SealedName: create.SealedName}, parent, inode)
+		t.storeChangedDirectory(format.FileID(create.Key.Parent), parent)
+	} else {
+		// This bypasses the orphan queue, because the hold follows at once.
+		t.tx.Set(t.encodeKey(prefixInode, file), wire.MustMarshal(inode))
 	}
 	if create.Key == nil || create.IsHeld && session.CheckUsage(t.tx, uint64(t.volume), session.RecordBytes) == nil {
 		setHold(t.tx, hold{sessionID, address{t.volume, file}, create.HoldToken}, true)
+		inode = t.findInode(file)
 	}
-	return &wire.InodeView{File: create.File, Inode: t.findInode(file)}, nil
+	return &wire.InodeView{File: create.File, Inode: inode}, nil
 }
 
-func (t treeReader) checkNameUnused(key *wire.EntryKey) error {
-	existing, err := t.findEntry(key)
-	if existing != nil {
-		return newExistsError(key)
+// getParentOfUnusedName returns the directory of key, and fails if that has such an entry.
+func (t treeReader) getParentOfUnusedName(key *wire.EntryKey) (*wire.Inode, error) {
+	if t.reader.Get(t.encodeEntryKey(key)) == nil {
+		return t.getDirectory(format.FileID(key.Parent))
 	}
-	return err
+	_, err := t.findEntry(key)
+	return nil, cmp.Or(err, newExistsError(key))
 }
 
 func newExistsError(key *wire.EntryKey) error {

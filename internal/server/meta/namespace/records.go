@@ -96,7 +96,7 @@ func (t treeReader) encodeEntryKey(key *wire.EntryKey) []byte {
 // findInode returns nil if the inode does not exist. The root exists before its first write, so
 // creating a volume does not involve its shard.
 func (t treeReader) findInode(file format.FileID) *wire.Inode {
-	inode := wire.DecodeStored[wire.Inode](t.reader.Get(t.encodeKey(prefixInode, file)))
+	inode := wire.DecodeStored[wire.Inode](kv.Get(t.reader, t.encodeKey(prefixInode, file)))
 	if inode == nil && file == format.RootID {
 		return &wire.Inode{Type: wire.Inode_DIRECTORY, LinkCount: 1, Parent: format.RootID[:], Generation: 1}
 	}
@@ -113,13 +113,20 @@ func (t treeReader) getInode(file format.FileID) (*wire.Inode, error) {
 
 // checkDirectory fails unless directory is a directory that has not been removed.
 func (t treeReader) checkDirectory(directory format.FileID) error {
-	switch inode := t.findInode(directory); {
+	_, err := t.getDirectory(directory)
+	return err
+}
+
+// getDirectory is checkDirectory, and also returns the inode.
+func (t treeReader) getDirectory(directory format.FileID) (*wire.Inode, error) {
+	inode := t.findInode(directory)
+	switch {
 	case inode != nil && inode.Type != wire.Inode_DIRECTORY:
-		return errcode.New(errcode.NotDirectory, "inode %s", directory)
+		return nil, errcode.New(errcode.NotDirectory, "inode %s", directory)
 	case inode == nil || inode.LinkCount == 0:
-		return errcode.New(errcode.NotFound, "directory %s was removed", directory)
+		return nil, errcode.New(errcode.NotFound, "directory %s was removed", directory)
 	}
-	return nil
+	return inode, nil
 }
 
 // findEntry returns the child of an entry, or nil if the directory has no such entry.

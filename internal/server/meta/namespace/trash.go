@@ -212,7 +212,7 @@ func (t treeWriter) restoreTrashRecord(link *wire.ChangeNamespaceRequest_Link) (
 	if inode.LinkCount == maxLinkCount {
 		return nil, errcode.New(errcode.TooLarge, "inode %s has %d links", file, inode.LinkCount)
 	}
-	if err := t.checkNameUnused(link.Key); err != nil {
+	if _, err := t.getParentOfUnusedName(link.Key); err != nil {
 		return nil, err
 	}
 	inode.TrashState = wire.Inode_NOT_TRASHED

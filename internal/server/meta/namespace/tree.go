@@ -35,7 +35,7 @@ func storeInode(tx kv.Writer, target address, inode *wire.Inode) {
 	} else if inode.OrphanSequence == 0 {
 		inode.OrphanSequence = getOrphanQueue().addItem(tx, queueItem{address: target})
 	}
-	tx.Set(target.encodeKey(prefixInode), wire.MustMarshal(inode))
+	kv.Set(tx, target.encodeKey(prefixInode), wire.MustMarshal(inode))
 }
 
 // storeChangedInode sets the change time of an inode and writes it.
@@ -64,24 +64,28 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 	if value == nil {
 		t.tx.Delete(entryKey)
 	} else {
-		child := t.findInode(format.FileID(value.Child))
-		child.LinkCount++
-		child.Linkable = false
-		if parent.EntryCount++; t.command.GetHasTrash() {
-			parent.AdditionIndex = t.getChangeIndex()
-		}
-		if child.Type == wire.Inode_DIRECTORY {
-			child.Parent = key.Parent
-			parent.SubdirectoryCount++
-		}
-		if t.command.GetTracksNames() && t.isRenamed(value.Child) {
-			child.RenamedParent = key.Parent
-		}
-		t.storeChangedInode(format.FileID(value.Child), child)
-		// Only the known fields are stored, so the size limits hold.
-		t.tx.Set(entryKey, wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
+		t.storeEntry(key, value, parent, t.findInode(format.FileID(value.Child)))
 	}
 	t.storeChangedDirectory(parentID, parent)
+}
+
+// storeEntry writes an entry and its child, and counts it in parent, which the caller stores.
+func (t treeWriter) storeEntry(key *wire.EntryKey, value *wire.EntryValue, parent, child *wire.Inode) {
+	child.LinkCount++
+	child.Linkable = false
+	if parent.EntryCount++; t.command.GetHasTrash() {
+		parent.AdditionIndex = t.getChangeIndex()
+	}
+	if child.Type == wire.Inode_DIRECTORY {
+		child.Parent = key.Parent
+		parent.SubdirectoryCount++
+	}
+	if t.command.GetTracksNames() && t.isRenamed(value.Child) {
+		child.RenamedParent = key.Parent
+	}
+	t.storeChangedInode(format.FileID(value.Child), child)
+	// Only the known fields are stored, so the size limits hold.
+	t.tx.Set(t.encodeEntryKey(key), wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
 }
 
 // isRenamed reports whether the command is a rename that gives file a new name.

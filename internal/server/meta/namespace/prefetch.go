@@ -1,0 +1,43 @@
+package namespace
+
+import (
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/content"
+	"github.com/blindfs/blindfs/internal/server/meta/session"
+)
+
+// Prefetch reads the keys of a change that are rarely cached: its slot, and the entries and inodes that it writes. reader is that of
+// kv.Store.Prefetch, so it does not rely on two reads to be consistent. It accepts arbitrary bytes.
+func Prefetch(reader kv.Reader, encoded []byte) {
+	var command wire.NamespaceCommand
+	if !decodeCommand(&command, encoded) || validateChange(command.GetChange()) != nil {
+		return
+	}
+	request := command.GetChange()
+	session.GetOutcome(reader, request.Operation)
+	tree := treeReader{reader, format.VolumeID(request.Volume)}
+	fence := content.LoadVolumeFence(reader, tree.volume)
+	readKey := func(key []byte) []byte {
+		fence.NeedsVersion(reader, key)
+		return reader.Get(key)
+	}
+	readFile := func(file []byte) {
+		if len(file) == format.IDSize {
+			readKey(tree.encodeKey(prefixInode, format.FileID(file)))
+			fileaudit.PrefetchName(reader, request.Volume, file)
+		}
+	}
+	create, link, rename := request.GetCreate(), request.GetLink(), request.GetRename()
+	readFile(create.GetFile())
+	readFile(link.GetValue().GetChild())
+	readFile(request.GetSetAttributes().GetFile())
+	for _, key := range []*wire.EntryKey{create.GetKey(), link.GetKey(), request.GetRemove().GetKey(), rename.GetSource(), rename.GetDestination(), request.GetResealName().GetKey()} {
+		if key != nil {
+			readKey(tree.encodeKey(prefixInode, format.FileID(key.Parent)))
+			readFile(wire.DecodeStored[wire.EntryValue](readKey(tree.encodeEntryKey(key))).GetChild())
+		}
+	}
+}
