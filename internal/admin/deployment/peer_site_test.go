@@ -1,11 +1,14 @@
 package deployment_test
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +61,7 @@ func TestRevocationCoversOneServerInBothSites(t *testing.T) {
 // startStandbyWithPrimaryNames starts a standby whose servers have no site suffix, as earlier releases created it.
 func startStandbyWithPrimaryNames(t *testing.T, primary *devcluster.Cluster) *devcluster.Cluster {
 	directory := t.TempDir()
-	standby, err := devcluster.Up(t.Context(), devcluster.Options{Directory: directory, MetaCount: 1, StorageCount: 3, PrimaryDirectory: primary.Directory(), Executable: filepath.Join(directory, "absent")})
+	standby, err := devcluster.Up(t.Context(), devcluster.Options{Directory: directory, MetaCount: len(primary.MetaNodes()), StorageCount: 3, PrimaryDirectory: primary.Directory(), Executable: filepath.Join(directory, "absent")})
 	require.ErrorIs(t, err, os.ErrNotExist)
 	suffix := strings.TrimPrefix(standby.MetaNodes()[0].ID, "meta-1")
 	removeSuffix := func(path string) {
@@ -111,4 +114,59 @@ func TestRevocationReportsServerOfSameNameInOtherSite(t *testing.T) {
 	replaceServerKey(t, standby.Directory(), revokedName)
 	require.NoError(t, store.CheckRevocation(openServerStore(t, standby, revokedName).GetCredentials().GetCertificate()))
 	require.ErrorContains(t, store.CheckRevocation(openServerStore(t, primary, revokedName).GetCredentials().GetCertificate()), "is revoked")
+}
+
+// replaceMetaServers moves cluster to new metadata servers, which it returns, and revokes the old ones.
+func replaceMetaServers(t *testing.T, cluster *devcluster.Cluster) (added []devcluster.Node) {
+	retired := cluster.MetaNodes()
+	runCommand(t, cluster, "", "cluster", "resize", "--replicas", "3")
+	clientConfig, err := os.ReadFile(cluster.ConfigPath())
+	require.NoError(t, err)
+	for _, old := range retired {
+		node, err := cluster.AddMeta(t.Context())
+		require.NoError(t, err)
+		added, clientConfig = append(added, node), bytes.ReplaceAll(clientConfig, []byte(old.Address), []byte(node.Address))
+	}
+	require.NoError(t, os.WriteFile(cluster.ConfigPath(), clientConfig, 0o600))
+	issuer, err := deployment.OpenIssuer(cluster.Directory(), openStore(t, cluster.ConfigPath()), []string{added[0].Address})
+	require.NoError(t, err)
+	defer issuer.Close()
+	for _, node := range retired {
+		runCommand(t, cluster, "", "drain", node.ID)
+		require.NoError(t, cluster.Stop(node.ID))
+		runCommand(t, cluster, "", "cluster", "remove-meta", node.ID)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // After the last revocation, no server of the other site is accepted.
+		_, err = issuer.RevokeServer(ctx, node.ID)
+		cancel()
+		require.ErrorContains(t, err, "the other site")
+	}
+	return added
+}
+
+func TestRevocationOfSharedNameDoesNotPreventFence(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, isRevokedInPrimary := range map[string]bool{"revoked in the primary": true, "revoked in the standby": false} {
+		t.Run(name, func(t *testing.T) {
+			primary := devclustertest.Start(t, devcluster.Options{MetaCount: 3})
+			standby := startStandbyWithPrimaryNames(t, primary)
+			pairSites(t, primary, standby)
+			primaryServers := primary.MetaNodes()
+			if isRevokedInPrimary {
+				primaryServers = replaceMetaServers(t, primary)
+			} else {
+				replaceMetaServers(t, standby)
+			}
+			for _, node := range primaryServers {
+				require.NoError(t, primary.Stop(node.ID))
+			}
+			runCommand(t, standby, "", "mirror", "promote", "--yes")
+			for _, node := range primaryServers {
+				require.NoError(t, primary.Restart(t.Context(), node.ID))
+			}
+
+			output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", primary.ConfigPath(), "mkdir", "/stale").CombinedOutput()
+			require.Error(t, err, "the old primary has acknowledged a change")
+			require.Contains(t, string(output), "this cluster is fenced")
+		})
+	}
 }

@@ -57,15 +57,31 @@ func OpenStore(files Files) (*Store, error) {
 	s := &Store{files: files}
 	s.credentials.Store(credentials)
 	s.revocations.Store(&revocationSet{})
-	config := credentials.TLSConfig()
+	s.network = rpc.NewCheckedTLSNetwork(s.newTLSConfig(), s.CheckRevocation)
+	return s, s.loadRevocations()
+}
+
+// newTLSConfig returns a configuration that presents the current certificate.
+func (s *Store) newTLSConfig() *tls.Config {
+	config := s.credentials.Load().TLSConfig()
 	config.Time = verificationClock{time.Now(), func() time.Time { return s.credentials.Load().GetExpiry() }}.getTime
 	config.Certificates = nil
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return s.credentials.Load().getTLSCertificate(), nil
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return config.GetCertificate(nil) }
-	s.network = rpc.NewCheckedTLSNetwork(config, s.CheckRevocation)
-	return s, s.loadRevocations()
+	return config
+}
+
+// NewExemptingNetwork returns a network that ignores the revocations of the server names that isExempt accepts. The holder of
+// a stolen key can answer on it, and a later revocation or renewal does not affect its connections.
+func (s *Store) NewExemptingNetwork(isExempt func(serverName string) bool) rpc.Network {
+	return rpc.NewCheckedTLSNetwork(s.newTLSConfig(), func(certificate *x509.Certificate) error {
+		if isExempt(certificate.Subject.CommonName) {
+			return nil
+		}
+		return s.CheckRevocation(certificate)
+	})
 }
 
 // GetNetwork returns the network that presents the current certificate and refuses revoked servers.

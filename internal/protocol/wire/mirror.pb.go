@@ -316,9 +316,11 @@ func (x *Site) GetIsUsed() bool {
 type GetSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a metadata server of the other cluster: its role, epochs and addresses. The callee asks back if they are news to it.
-	Caller        *Site `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller *Site `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	// caller is the result of a linearizable read, so the callee acts on it without asking back.
+	IsCallerCurrent bool `protobuf:"varint,2,opt,name=is_caller_current,json=isCallerCurrent,proto3" json:"is_caller_current,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetSiteRequest) Reset() {
@@ -356,6 +358,13 @@ func (x *GetSiteRequest) GetCaller() *Site {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *GetSiteRequest) GetIsCallerCurrent() bool {
+	if x != nil {
+		return x.IsCallerCurrent
+	}
+	return false
 }
 
 // CatalogCursor is a standby's progress in the primary's catalog: the cluster group's tables of volumes, keyrings, people
@@ -2374,9 +2383,10 @@ const file_mirror_proto_rawDesc = "" +
 	"\aSTANDBY\x10\x01\x12\r\n" +
 	"\tPROMOTING\x10\x02\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x03\"7\n" +
+	"\x06FENCED\x10\x03\"c\n" +
 	"\x0eGetSiteRequest\x12%\n" +
-	"\x06caller\x18\x01 \x01(\v2\r.blindfs.SiteR\x06caller\"w\n" +
+	"\x06caller\x18\x01 \x01(\v2\r.blindfs.SiteR\x06caller\x12*\n" +
+	"\x11is_caller_current\x18\x02 \x01(\bR\x0fisCallerCurrent\"w\n" +
 	"\rCatalogCursor\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
 	"\bscan_key\x18\x02 \x01(\fR\ascanKey\x12/\n" +

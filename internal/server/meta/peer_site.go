@@ -3,6 +3,10 @@ package meta
 // Each metadata server of a pair asks the other cluster for its epoch and addresses, and tells its own. So the two find each other
 // as long as either knows an address of the other, and a primary whose standby was promoted fences itself. Its gate renews no
 // lease without a recent attempt, so a site that returns asks before it takes a change.
+//
+// The sites of a pair that the fourth release created share their server names, so a revocation in one also covers a server of the
+// other. No revocation may prevent the fence. The site that has revoked still dials the other, and then either learns of its
+// promotion or reports its own.
 
 import (
 	"context"
@@ -19,33 +23,61 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
+	"github.com/blindfs/blindfs/internal/server/topology"
 )
 
 const (
 	peerCheckInterval = time.Second
 	// peerCheckTimeout is the delay that a standby without an answer adds to a server's start. One that has moved calls meanwhile.
 	peerCheckTimeout = 2 * time.Second
+	// peerRetryInterval lets a promoted site reach its predecessor during the first check after that one's start.
+	peerRetryInterval = peerCheckTimeout / 8
 	// maxPeerCheckAge exceeds the time between the ends of two checks.
 	maxPeerCheckAge = 2 * peerCheckTimeout
 )
 
 type peerSite struct {
 	// pool announces no cluster ID.
-	pool   *rpc.Pool
-	checks singleflight.Group
-	// reports has what a server of another cluster has said of it.
-	reports chan *wire.Site
+	pool *rpc.Pool
+	// exemptingPool also accepts a revoked certificate that has the name of one of this cluster's servers. Its answers
+	// can cause a fence, which loses nothing, but change no address.
+	exemptingPool *rpc.Pool
+	checks        singleflight.Group
+	// reports has what a server of another cluster has said of it, and currentReports the same from a linearizable read.
+	reports, currentReports chan *wire.Site
+	// hasReadAccess is set once the cluster group has answered. Before that, a promoted site could not fence this one during a check.
+	hasReadAccess atomic.Bool
 	// checkTime is the end of the last check, whether or not the standby answered.
 	checkTime atomic.Pointer[time.Time]
+}
+
+func (s *Server) openPeerSite() {
+	network := s.config.Network
+	if s.config.Credentials != nil {
+		network = s.config.Credentials.NewExemptingNetwork(func(name string) bool { return topology.FindMember(s.node.GetTopology(), name) != nil })
+	}
+	s.peerSite.pool, s.peerSite.exemptingPool = rpc.NewPool(s.config.Network), rpc.NewPool(network)
+	s.peerSite.reports, s.peerSite.currentReports = make(chan *wire.Site, 1), make(chan *wire.Site, 1)
 }
 
 // watchPeerSite runs until ctx ends.
 func (s *Server) watchPeerSite(ctx context.Context) {
 	defer s.peerSite.pool.Close()
+	defer s.peerSite.exemptingPool.Close()
 	var callbacks sync.WaitGroup
 	defer callbacks.Wait()
-	callbacks.Go(func() { s.followPeerReports(ctx) })
+	callbacks.Go(func() {
+		s.followPeerReports(ctx, s.peerSite.reports, func(site, reported *wire.Site) error { // It can come from a replica that is behind.
+			return s.learnFromPeer(ctx, site, reported.Addresses, &wire.GetSiteRequest{})
+		})
+	})
+	callbacks.Go(func() {
+		s.followPeerReports(ctx, s.peerSite.currentReports, func(_, reported *wire.Site) error { return s.recordPeerSite(ctx, reported) })
+	})
 	for range periodic.Ticks(ctx, peerCheckInterval) {
+		if !s.peerSite.hasReadAccess.Load() {
+			continue
+		}
 		if err := s.checkPeerSite(ctx); err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("recording the state of the other site failed", "error", err)
 		}
@@ -55,8 +87,12 @@ func (s *Server) watchPeerSite(ctx context.Context) {
 // readCheckedAccess is the source of the gate.
 func (s *Server) readCheckedAccess(ctx context.Context, query *wire.ReadAccessRequest) (*wire.ReadAccessResponse, error) {
 	answer, err := s.readAccess(ctx, query)
-	if last := s.peerSite.checkTime.Load(); err != nil || last != nil && time.Since(*last) < maxPeerCheckAge {
+	if err != nil {
 		return answer, err
+	}
+	s.peerSite.hasReadAccess.Store(true)
+	if last := s.peerSite.checkTime.Load(); last != nil && time.Since(*last) < maxPeerCheckAge {
+		return answer, nil
 	}
 	if site := s.findPairedSite(); site == nil || site.Role != wire.Site_PRIMARY {
 		return answer, nil
@@ -92,22 +128,26 @@ func (s *Server) checkPeerSite(ctx context.Context) error {
 	return err
 }
 
-func (s *Server) observePeerSite(reported *wire.Site) {
+func (s *Server) observePeerSite(report *wire.GetSiteRequest) {
+	reports := s.peerSite.reports
+	if report.IsCallerCurrent {
+		reports = s.peerSite.currentReports
+	}
 	select {
-	case s.peerSite.reports <- reported:
+	case reports <- report.Caller:
 	default: // The caller repeats it.
 	}
 }
 
-// followPeerReports asks back after each report with news, because that can come from a replica that is behind.
-func (s *Server) followPeerReports(ctx context.Context) {
+// followPeerReports calls handleNews for each of reports that differs from the stored site.
+func (s *Server) followPeerReports(ctx context.Context, reports <-chan *wire.Site, handleNews func(site, reported *wire.Site) error) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case reported := <-s.peerSite.reports:
+		case reported := <-reports:
 			if site := s.findPairedSite(); site != nil && reported.ClusterId == site.PeerId && (mustFence(site, reported) || s.hasMoved(site, reported)) {
-				_ = s.learnFromPeer(ctx, site, reported.Addresses, &wire.GetSiteRequest{}) // The caller repeats its report.
+				_ = handleNews(site, reported) // The caller repeats its report.
 			}
 		}
 	}
@@ -127,6 +167,26 @@ func (s *Server) learnFromPeer(ctx context.Context, site *wire.Site, addresses [
 	if peer == nil {
 		return nil
 	}
+	if err := s.recordPeerSite(ctx, peer); err != nil {
+		return err
+	}
+	if mustFence(peer, site) {
+		s.reportCurrentSite(ctx, site.PeerId, addresses)
+	}
+	return nil
+}
+
+// reportCurrentSite fences the cluster id even if that cannot ask back. The next check repeats it after a failure.
+func (s *Server) reportCurrentSite(ctx context.Context, id uint64, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
+	defer cancel()
+	if own, err := routing.Call(ctx, s.router, format.ClusterGroup, wire.GetSite, &wire.GetSiteRequest{}); err == nil {
+		s.fetchPeerSite(ctx, id, addresses, &wire.GetSiteRequest{Caller: own, IsCallerCurrent: true})
+	}
+}
+
+// recordPeerSite stores the news in peer, which must come from a linearizable read. It fails only if a fence does.
+func (s *Server) recordPeerSite(ctx context.Context, peer *wire.Site) error {
 	changeSite := func(command *wire.SiteCommand) error {
 		ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
 		defer cancel()
@@ -134,7 +194,8 @@ func (s *Server) learnFromPeer(ctx context.Context, site *wire.Site, addresses [
 		return err
 	}
 	// The peer may have called meanwhile, and this cluster have acted on it.
-	if site = s.findPairedSite(); site.GetPeerId() != peer.ClusterId {
+	site := s.findPairedSite()
+	if site.GetPeerId() != peer.ClusterId {
 		return nil
 	}
 	if mustFence(site, peer) {
@@ -157,13 +218,27 @@ func (s *Server) fetchPeerSite(ctx context.Context, id uint64, addresses []strin
 	var calls sync.WaitGroup
 	for _, address := range addresses {
 		calls.Go(func() {
-			if peer, err := wire.GetSite.Call(ctx, s.peerSite.pool, address, request); err == nil && peer.ClusterId == id {
-				answer.CompareAndSwap(nil, peer)
-				cancel()
+			for range periodic.ImmediateTicks(ctx, peerRetryInterval) {
+				if peer, err := s.callPeerServer(ctx, address, request); err == nil && peer.ClusterId == id {
+					answer.CompareAndSwap(nil, peer)
+					cancel()
+				}
 			}
 		})
 	}
 	<-ctx.Done()
 	calls.Wait()
 	return answer.Load()
+}
+
+// callPeerServer omits the addresses from the answer of a server whose certificate may be revoked.
+func (s *Server) callPeerServer(ctx context.Context, address string, request *wire.GetSiteRequest) (*wire.Site, error) {
+	peer, err := wire.GetSite.Call(ctx, s.peerSite.pool, address, request)
+	if err == nil || s.config.Credentials == nil || len(s.config.Credentials.ListRevocations()) == 0 {
+		return peer, err
+	}
+	if peer, err = wire.GetSite.Call(ctx, s.peerSite.exemptingPool, address, request); err == nil {
+		peer.Addresses = nil
+	}
+	return peer, err
 }

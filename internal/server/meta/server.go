@@ -137,7 +137,7 @@ func Start(config Config) (*Server, error) {
 		addresses = append(addresses, member.Address)
 	}
 	s.relay = relay.New(s.pool, addresses, config.DisableRelay)
-	s.peerSite.pool, s.peerSite.reports = rpc.NewPool(config.Network), make(chan *wire.Site, 1)
+	s.openPeerSite()
 	s.registerServices()
 
 	var ctx context.Context

@@ -98,7 +98,7 @@ type Config struct {
 	// ListRevokedAdministrators, unless it is nil, returns the certificate names that this server's gate refuses.
 	ListRevokedAdministrators func() []string
 	// ObservePeerSite, unless it is nil, gets what a metadata server of another cluster says of that cluster. It must not block.
-	ObservePeerSite func(reported *wire.Site)
+	ObservePeerSite func(report *wire.GetSiteRequest)
 	// WallClock is the clock of the entries that this server proposes. The default is time.Now.
 	WallClock func() time.Time
 	Options

@@ -257,7 +257,7 @@ func (s *service) describeSite(reader kv.Reader) *wire.Site {
 
 func (s *service) handleGetSite(ctx context.Context, peer rpc.Peer, request *wire.GetSiteRequest) (site *wire.Site, err error) {
 	if peer.Role == rpc.RoleMeta && request.Caller != nil && s.config.ObservePeerSite != nil {
-		s.config.ObservePeerSite(request.Caller)
+		s.config.ObservePeerSite(request)
 	}
 	err = s.group.Read(ctx, func(reader kv.Reader) error {
 		site = s.describeSite(reader)
