@@ -16,7 +16,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -87,15 +86,8 @@ func TestSilentServersCountAsLostOnlyAfterDrain(t *testing.T) {
 			index, _ := placement.FindServer(info.Placement, oldNames[0])
 			require.True(t, info.Placement.Servers[index].Evicted)
 			report, err := fsck.Check(ctx, pool, metaClient, fsck.Options{OutageTimeout: time.Second})
-			requireUndecided := func(t require.TestingT) {
-				require.ErrorIs(t, err, errcode.Unavailable)
-				require.Zero(t, report.UnreadableBlockCount)
-			}
-			if drainsFirst {
-				knownbug.ExpectFailure(t, "rst9-evicted", requireUndecided)
-			} else {
-				requireUndecided(t)
-			}
+			require.ErrorIs(t, err, errcode.Unavailable)
+			require.Zero(t, report.UnreadableBlockCount)
 
 			drainOldServers()
 			report, err = fsck.Check(ctx, pool, metaClient, fsck.Options{OutageTimeout: time.Second})

@@ -40,12 +40,6 @@ type blockState struct {
 	silentServers []string
 }
 
-// isDeclaredLost reports whether an operator has given server up, and it has not just gone down. An eviction alone, or
-// an outage during a drain, says nothing about its copies. The drain of a server that is down evicts it at once.
-func isDeclaredLost(server *wire.StorageServer) bool {
-	return server.Removed || server.Draining && server.Evicted
-}
-
 func isUndecided(state blockState) bool { return state.copyCount == 0 && len(state.silentServers) > 0 }
 
 func isUnderReplicated(state blockState) bool {
@@ -139,7 +133,7 @@ func (c *checker) readReplicas(ctx context.Context, placementMap *wire.Placement
 			case errors.Is(err, errAuthentication):
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errAuthentication))
 			default:
-				if errors.Is(err, errNoAnswer) && server.Address != "" && !isDeclaredLost(server) {
+				if errors.Is(err, errNoAnswer) && server.Address != "" && !placement.IsDeclaredLost(placementMap, index) {
 					states[block].silentServers = append(states[block].silentServers, server.Name)
 				}
 				states[block].causes = append(states[block].causes, fmt.Sprintf("%s: %v", server.Name, errcode.GetCode(err)))

@@ -16,6 +16,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -57,6 +58,13 @@ func ListHolders(group *wire.PlacementGroup) []uint32 {
 func FindServer(placementMap *wire.PlacementMap, name string) (index uint32, found bool) {
 	position := slices.IndexFunc(placementMap.Servers, func(server *wire.StorageServer) bool { return server.Name == name })
 	return uint32(position), position >= 0
+}
+
+// IsDeclaredLost reports whether an operator has given up the server at index. An eviction, or an outage during a drain, says
+// nothing about its copies. Below feature level 4, the map does not tell the two together from the drain of a server that is down.
+func IsDeclaredLost(placementMap *wire.PlacementMap, index uint32) bool {
+	server := placementMap.Servers[index]
+	return server.Removed || server.IsDeclaredLost || placementMap.MetaFeatureLevel < format.FeatureLevel4 && server.Draining && server.Evicted
 }
 
 // Assign gives every group of an unassigned map its first servers. It returns false, and changes

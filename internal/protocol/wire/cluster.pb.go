@@ -409,6 +409,8 @@ type StorageServer struct {
 	CapacityBytes uint64 `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// The server may have groups by a map that a recovery has lost. It gets no map until one lists them.
 	NeedsInventory bool `protobuf:"varint,70,opt,name=needs_inventory,json=needsInventory,proto3" json:"needs_inventory,omitempty"`
+	// From feature level 4 on: an operator has drained the server while it was down, and it has not returned since.
+	IsDeclaredLost bool `protobuf:"varint,71,opt,name=is_declared_lost,json=isDeclaredLost,proto3" json:"is_declared_lost,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -509,6 +511,13 @@ func (x *StorageServer) GetCapacityBytes() uint64 {
 func (x *StorageServer) GetNeedsInventory() bool {
 	if x != nil {
 		return x.NeedsInventory
+	}
+	return false
+}
+
+func (x *StorageServer) GetIsDeclaredLost() bool {
+	if x != nil {
+		return x.IsDeclaredLost
 	}
 	return false
 }
@@ -935,8 +944,10 @@ type Volume struct {
 	// In the reply to GetVolume, from feature level 4 on: the caller's certificate administers the cluster, so its requests
 	// for the volume follow its device's role only if they have the device's key (see rpc.Method.WithDeviceKey).
 	NeedsDeviceKey bool `protobuf:"varint,100,opt,name=needs_device_key,json=needsDeviceKey,proto3" json:"needs_device_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 4 on: the shard with the volume's names has restarted empty since the volume was created.
+	HasLostNames  bool `protobuf:"varint,101,opt,name=has_lost_names,json=hasLostNames,proto3" json:"has_lost_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -1119,6 +1130,13 @@ func (x *Volume) GetNeedsReview() bool {
 func (x *Volume) GetNeedsDeviceKey() bool {
 	if x != nil {
 		return x.NeedsDeviceKey
+	}
+	return false
+}
+
+func (x *Volume) GetHasLostNames() bool {
+	if x != nil {
+		return x.HasLostNames
 	}
 	return false
 }
@@ -1741,7 +1759,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fPlacementChange\x12'\n" +
 	"\x03map\x18\x01 \x01(\v2\x15.blindfs.PlacementMapR\x03map\x12%\n" +
 	"\x0eserver_indices\x18\x02 \x03(\rR\rserverIndices\x12#\n" +
-	"\rgroup_indices\x18\x03 \x03(\rR\fgroupIndices\"\xbd\x02\n" +
+	"\rgroup_indices\x18\x03 \x03(\rR\fgroupIndices\"\xe7\x02\n" +
 	"\rStorageServer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1752,7 +1770,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rlease_expired\x18\a \x01(\bR\fleaseExpired\x12\x18\n" +
 	"\aremoved\x18\b \x01(\bR\aremoved\x12%\n" +
 	"\x0ecapacity_bytes\x18\t \x01(\x04R\rcapacityBytes\x12'\n" +
-	"\x0fneeds_inventory\x18F \x01(\bR\x0eneedsInventory\"k\n" +
+	"\x0fneeds_inventory\x18F \x01(\bR\x0eneedsInventory\x12(\n" +
+	"\x10is_declared_lost\x18G \x01(\bR\x0eisDeclaredLost\"k\n" +
 	"\x0ePlacementGroup\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\x12)\n" +
 	"\x10previous_servers\x18\x02 \x03(\rR\x0fpreviousServers\x12\x14\n" +
@@ -1786,7 +1805,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fservice_time_ns\x18\x04 \x01(\x03R\rserviceTimeNs\x12!\n" +
 	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x1b\n" +
 	"\tended_ids\x18\x06 \x03(\x04R\bendedIds\x126\n" +
-	"\x17tracks_dropped_sessions\x18( \x01(\bR\x15tracksDroppedSessions\"\xff\x05\n" +
+	"\x17tracks_dropped_sessions\x18( \x01(\bR\x15tracksDroppedSessions\"\xa5\x06\n" +
 	"\x06Volume\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1813,7 +1832,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fis_suspended\x18a \x01(\bR\visSuspended\x12!\n" +
 	"\x04role\x18b \x01(\x0e2\r.blindfs.RoleR\x04role\x12!\n" +
 	"\fneeds_review\x18c \x01(\bR\vneedsReview\x12(\n" +
-	"\x10needs_device_key\x18d \x01(\bR\x0eneedsDeviceKey\"\x8a\x02\n" +
+	"\x10needs_device_key\x18d \x01(\bR\x0eneedsDeviceKey\x12$\n" +
+	"\x0ehas_lost_names\x18e \x01(\bR\fhasLostNames\"\x8a\x02\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

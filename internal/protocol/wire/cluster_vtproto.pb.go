@@ -435,6 +435,18 @@ func (m *StorageServer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeclaredLost {
+		i--
+		if m.IsDeclaredLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.NeedsInventory {
 		i--
 		if m.NeedsInventory {
@@ -1031,6 +1043,18 @@ func (m *Volume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostNames {
+		i--
+		if m.HasLostNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.NeedsDeviceKey {
 		i--
@@ -1915,6 +1939,9 @@ func (m *StorageServer) SizeVT() (n int) {
 	if m.NeedsInventory {
 		n += 3
 	}
+	if m.IsDeclaredLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2182,6 +2209,9 @@ func (m *Volume) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NeedsDeviceKey {
+		n += 3
+	}
+	if m.HasLostNames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3588,6 +3618,26 @@ func (m *StorageServer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsInventory = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclaredLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclaredLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5371,6 +5421,26 @@ func (m *Volume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsDeviceKey = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

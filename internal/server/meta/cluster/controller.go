@@ -234,7 +234,7 @@ func (current *leader) detectFailures(placementMap *wire.PlacementMap, heartbeat
 		record, found := heartbeats[server.Name]
 		down := serviceTime-record.arrivalTime > options.DownTimeout || server.Address == "" || (server.Down && !found)
 		changed = changed || down != server.Down
-		server.Down, server.Evicted = down, down && server.Evicted
+		server.Down, server.Evicted, server.IsDeclaredLost = down, down && server.Evicted, down && server.IsDeclaredLost
 		if !down {
 			upCount++
 		} else if !server.Evicted && !server.Draining {
@@ -275,6 +275,7 @@ func (s *service) handleDrainServer(ctx context.Context, origin *rpc.Mutation, _
 		next.Servers[index].Draining = !request.Cancel
 		if request.Cancel {
 			next.Servers[index].Evicted = false // detectFailures sets it again if the eviction delay has passed.
+			next.Servers[index].IsDeclaredLost = false
 		}
 		remainingCount := 0
 		for _, server := range next.Servers {
@@ -293,8 +294,8 @@ func (s *service) handleDrainServer(ctx context.Context, origin *rpc.Mutation, _
 	return &wire.Empty{}, err
 }
 
-// evictIfDead evicts a server that does not work when an operator drains it, so that its repair does not wait
-// for a failure domain. A server that has only just failed is not marked down yet, so the call waits for that.
+// evictIfDead evicts a server that does not work when an operator drains it, and declares it lost, so that its repair does
+// not wait for a failure domain. A server that has only just failed is not marked down yet, so the call waits for that.
 func (s *service) evictIfDead(ctx context.Context, name string) error {
 	for deadline := time.Now().Add(2 * s.config.DownTimeout); ; {
 		placementMap, err := s.readPlacement(ctx)
@@ -302,13 +303,14 @@ func (s *service) evictIfDead(ctx context.Context, name string) error {
 			return err
 		}
 		index, found := placement.FindServer(placementMap, name)
-		if !found || placementMap.Servers[index].Evicted || s.isWorking(ctx, placementMap.Servers[index]) {
+		if !found || placement.IsDeclaredLost(placementMap, index) || s.isWorking(ctx, placementMap.Servers[index]) {
 			return nil
 		}
 		isDown := false
 		err = s.updatePlacement(ctx, rpc.NoMutation, func(next *wire.PlacementMap) (bool, error) {
 			server := next.Servers[index]
 			isDown, server.Evicted = server.Down, server.Down && server.Draining
+			server.IsDeclaredLost = server.Evicted && next.MetaFeatureLevel >= format.FeatureLevel4
 			return server.Evicted, nil
 		})
 		if err != nil || isDown || time.Now().After(deadline) {
