@@ -21,7 +21,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -346,6 +345,6 @@ func TestAuditOmitsRefusedTrashPolicy(t *testing.T) {
 			}
 		}
 		require.Equal(t, 3, conflictCount)
-		knownbug.ExpectFailure(t, "dr11", func(t require.TestingT) { require.Len(t, f.listAuditDetails(wire.AuditEntry_SET_TRASH_POLICY), 1) })
+		require.Len(t, f.listAuditDetails(wire.AuditEntry_SET_TRASH_POLICY), 1)
 	})
 }

@@ -1371,8 +1371,10 @@ type ReadAccessResponse struct {
 	AssignedRole Role `protobuf:"varint,101,opt,name=assigned_role,json=assignedRole,proto3,enum=blindfs.Role" json:"assigned_role,omitempty"`
 	// The newest key, that of key_epoch - 1, is exposed and not otherwise retired.
 	IsKeyRenewable bool `protobuf:"varint,102,opt,name=is_key_renewable,json=isKeyRenewable,proto3" json:"is_key_renewable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Volume. A gate caches nothing about such a volume.
+	HasLostNames  bool `protobuf:"varint,103,opt,name=has_lost_names,json=hasLostNames,proto3" json:"has_lost_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadAccessResponse) Reset() {
@@ -1485,6 +1487,13 @@ func (x *ReadAccessResponse) GetAssignedRole() Role {
 func (x *ReadAccessResponse) GetIsKeyRenewable() bool {
 	if x != nil {
 		return x.IsKeyRenewable
+	}
+	return false
+}
+
+func (x *ReadAccessResponse) GetHasLostNames() bool {
+	if x != nil {
+		return x.HasLostNames
 	}
 	return false
 }
@@ -2057,7 +2066,7 @@ const file_members_proto_rawDesc = "" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12\x18\n" +
-	"\asession\x18\x04 \x01(\x04R\asession\"\xa3\x05\n" +
+	"\asession\x18\x04 \x01(\x04R\asession\"\xc9\x05\n" +
 	"\x12ReadAccessResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.blindfs.AccessChangeR\achanges\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2070,7 +2079,8 @@ const file_members_proto_rawDesc = "" +
 	"\x16role_in_deleted_volume\x18Z \x01(\x0e2\r.blindfs.RoleR\x13roleInDeletedVolume\x12/\n" +
 	"\tsite_role\x18d \x01(\x0e2\x12.blindfs.Site.RoleR\bsiteRole\x122\n" +
 	"\rassigned_role\x18e \x01(\x0e2\r.blindfs.RoleR\fassignedRole\x12(\n" +
-	"\x10is_key_renewable\x18f \x01(\bR\x0eisKeyRenewable\x1aF\n" +
+	"\x10is_key_renewable\x18f \x01(\bR\x0eisKeyRenewable\x12$\n" +
+	"\x0ehas_lost_names\x18g \x01(\bR\fhasLostNames\x1aF\n" +
 	"\x18NearbySessionOwnersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +

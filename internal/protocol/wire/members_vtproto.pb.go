@@ -1331,6 +1331,18 @@ func (m *ReadAccessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostNames {
+		i--
+		if m.HasLostNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.IsKeyRenewable {
 		i--
 		if m.IsKeyRenewable {
@@ -2401,6 +2413,9 @@ func (m *ReadAccessResponse) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssignedRole))
 	}
 	if m.IsKeyRenewable {
+		n += 3
+	}
+	if m.HasLostNames {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5931,6 +5946,26 @@ func (m *ReadAccessResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsKeyRenewable = bool(v != 0)
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,8 +167,12 @@ type ShardRecovery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RecoveryNumber uint32                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 4 on: the number of the last recovery in which the shard restarted empty, or 0.
+	EmptyRecoveryNumber uint32 `protobuf:"varint,3,opt,name=empty_recovery_number,json=emptyRecoveryNumber,proto3" json:"empty_recovery_number,omitempty"`
+	// With empty_recovery_number, in a command: the number of the shards that have names.
+	InitialShardCount uint32 `protobuf:"varint,4,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardRecovery) Reset() {
@@ -211,6 +215,20 @@ func (x *ShardRecovery) GetShard() uint32 {
 func (x *ShardRecovery) GetRecoveryNumber() uint32 {
 	if x != nil {
 		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *ShardRecovery) GetEmptyRecoveryNumber() uint32 {
+	if x != nil {
+		return x.EmptyRecoveryNumber
+	}
+	return 0
+}
+
+func (x *ShardRecovery) GetInitialShardCount() uint32 {
+	if x != nil {
+		return x.InitialShardCount
 	}
 	return 0
 }
@@ -473,10 +491,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\rprevious_term\x18\x01 \x01(\x04R\fpreviousTerm\x12,\n" +
 	"\aentries\x18\x02 \x03(\v2\x12.blindfs.RaftEntryR\aentries\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"N\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xb2\x01\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\"\xf7\x01\n" +
+	"\x0frecovery_number\x18\x02 \x01(\rR\x0erecoveryNumber\x122\n" +
+	"\x15empty_recovery_number\x18\x03 \x01(\rR\x13emptyRecoveryNumber\x12.\n" +
+	"\x13initial_shard_count\x18\x04 \x01(\rR\x11initialShardCount\"\xf7\x01\n" +
 	"\rRepairCommand\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12+\n" +
 	"\x11trimmed_sequences\x18\x02 \x03(\x04R\x10trimmedSequences\x12\x16\n" +

@@ -18,3 +18,6 @@ var (
 	ClaimAtStorage = rpc.NewMethod[IncarnationClaim, WitnessRecord](234, "ClaimAtStorage", rpc.RoleStorage, rpc.RoleMeta)
 	Resume         = rpc.NewMethod[ResumeRequest, Empty](235, "Resume", rpc.RoleMeta, rpc.RoleClient)
 )
+
+// LostNamesMessage describes a volume with HasLostNames.
+const LostNamesMessage = "its names were in a shard that 'force-rejoin --lost-shards' restarted empty; delete it, and copy its files from a backup into a new volume"

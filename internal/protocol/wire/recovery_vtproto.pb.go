@@ -173,6 +173,16 @@ func (m *ShardRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialShardCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.EmptyRecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyRecoveryNumber))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
 		i--
@@ -464,6 +474,12 @@ func (m *ShardRecovery) SizeVT() (n int) {
 	}
 	if m.RecoveryNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
+	}
+	if m.EmptyRecoveryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyRecoveryNumber))
+	}
+	if m.InitialShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -908,6 +924,44 @@ func (m *ShardRecovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyRecoveryNumber", wireType)
+			}
+			m.EmptyRecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyRecoveryNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialShardCount", wireType)
+			}
+			m.InitialShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

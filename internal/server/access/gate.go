@@ -319,6 +319,8 @@ func decideRequest(caller rpc.Peer, r Requirement, facts *wire.ReadAccessRespons
 		return errcode.New(errcode.PermissionDenied, "volume %016x was deleted", r.Volume)
 	case !caller.IsMember && principal != "" && facts.AssignedRole < expectedRole:
 		return NewRoleError(fmt.Sprintf("%016x", r.Volume), facts.AssignedRole, expectedRole)
+	case facts.HasLostNames && r.UsesNames:
+		return errcode.New(errcode.DataMissing, "volume %016x: %s", r.Volume, wire.LostNamesMessage)
 	case r.Session != 0 && (facts.SessionOwner == nil || *facts.SessionOwner != "" && *facts.SessionOwner != caller.Name):
 		return errcode.New(errcode.PermissionDenied, "session %d does not belong to client %q", r.Session, caller.Name)
 	case r.Session != 0 && *facts.SessionOwner == "" && !r.AllowsEndedSession:
@@ -378,10 +380,10 @@ func (g *Gate) recordAnswer(query *wire.ReadAccessRequest, answer *wire.ReadAcce
 	if answer.Enrolled {
 		g.storeFact(&g.roles, membership{query.Principal, 0}, wire.Role_NONE)
 	}
-	if answer.Role != wire.Role_NONE {
+	if answer.Role != wire.Role_NONE && !answer.HasLostNames {
 		g.storeFact(&g.roles, membership{query.Principal, query.Volume}, answer.Role)
 	}
-	if query.Volume != 0 && !answer.VolumeDeleted {
+	if query.Volume != 0 && !answer.VolumeDeleted && !answer.HasLostNames {
 		g.storeFact(&g.keyEpochs, query.Volume, keyState{answer.KeyEpoch, answer.IsKeyRenewable})
 	}
 	if answer.SessionOwner != nil {

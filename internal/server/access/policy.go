@@ -51,6 +51,8 @@ type Requirement struct {
 	IsPut bool
 	// IsForBackup admits a cluster administrator to a fenced cluster.
 	IsForBackup bool
+	// UsesNames refuses the request if the shard of Volume has lost its names.
+	UsesNames bool
 }
 
 // provenRequest is a request with a proof of the sender's device (see chain.SignDeviceProof). In ScopeVolume, that device
@@ -66,6 +68,17 @@ func RequireRole(role wire.Role, volume uint64) Requirement {
 func (r Requirement) WithSession(session uint64) Requirement {
 	r.Session = session
 	return r
+}
+
+// requireNames sets UsesNames.
+func (r Requirement) requireNames() Requirement {
+	r.UsesNames = true
+	return r
+}
+
+// requireExport returns the requirement of a read by which a backup would copy volume as empty if its names were lost.
+func requireExport(volume uint64) Requirement {
+	return Requirement{Scope: ScopeCluster, Volume: volume, AllowsDeletedVolume: true, UsesNames: true}
 }
 
 // markRelease sets IsRelease.
@@ -169,7 +182,7 @@ func listRules() []rule {
 		newScopeRule(wire.RemoveServer, ScopeCluster),
 		newScopeRule(wire.SetQuota, ScopeCluster),
 		newScopeRule(wire.ReadAudit, ScopeCluster),
-		newScopeRule(wire.ExportDirectory, ScopeCluster),
+		newRule(wire.ExportDirectory, func(r *wire.ExportDirectoryRequest) Requirement { return requireExport(r.Volume) }),
 		newScopeRule(wire.RestoreVolume, ScopeCluster),
 		newScopeRule(wire.RestoreEntries, ScopeCluster),
 		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
@@ -288,10 +301,10 @@ func listRules() []rule {
 		}),
 		newRule(wire.ChangeNamespace, func(r *wire.ChangeNamespaceRequest) Requirement {
 			role := getWriterRole(r.GetSetAttributes().GetAllowTrashed() || r.GetResealName().GetTrashId() != 0)
-			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithKeyEpoch(r.KeyEpoch)
+			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession()).WithKeyEpoch(r.KeyEpoch).requireNames()
 		}),
 
-		newRoleRule(wire.ListTrash, reader),
+		newRule(wire.ListTrash, func(r *wire.ListTrashRequest) Requirement { return RequireRole(reader, r.Volume).requireNames() }),
 		newRoleRule(wire.PurgeTrash, admin),
 		newRoleRule(wire.SetTrashPolicy, admin),
 		newRoleRule(wire.ReadFileAudit, admin),

@@ -64,13 +64,13 @@ func (r Requirement) allowBackup() Requirement {
 	return r
 }
 
-// newSnapshotRule is newRoleRule for a read that can name a snapshot.
+// newSnapshotRule is newRoleRule for a read of names that can name a snapshot.
 func newSnapshotRule[Request, Response any, Pointer interface {
 	*Request
 	GetVolume() uint64
 	GetSnapshot() uint64
 }](method *rpc.Method[Request, Response]) rule {
 	return newRule(method, func(request *Request) Requirement {
-		return requireReader(Pointer(request).GetVolume(), Pointer(request).GetSnapshot(), false)
+		return requireReader(Pointer(request).GetVolume(), Pointer(request).GetSnapshot(), false).requireNames()
 	})
 }

@@ -3,6 +3,7 @@ package meta_test
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"slices"
 	"testing"
 	"time"
@@ -11,11 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -258,21 +262,48 @@ func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
 
 			if isDeclared {
 				require.NoError(t, deployment.ForceRejoin(t.Context(), s.admin.Pool(), func() {}, cluster.GetMetaAddresses(), names, nil, 1))
-				time.Sleep(30 * time.Second)
-				clear(s.files)
+				s.requireLostNames()
 			} else {
 				lost[0].Crash()
 				lost[0].Disk = intactDisk
 				lost[0].Start()
 				require.NoError(t, s.runForceRejoinCommand(cluster.Meta, lost[1:]))
+				s.connect()
 			}
-			s.connect()
 			s.requireFiles(s.volume, s.files)
-			if isDeclared {
-				_, _, err := s.volume.ReadDirectory(t.Context(), format.RootID, nil)
-				knownbug.ExpectFailure(t, "shards1", func(t require.TestingT) { require.Error(t, err, "a volume whose names were lost is listed as empty") })
-			}
 			s.waitForStatus("the cluster is healthy", (*wire.ClusterStatus).GetHealthy)
 		})
 	}
+}
+
+// requireLostNames checks that s.volume never appears empty, from the restart of its shard on, and then replaces it by a new volume.
+func (s *recoveryScenario) requireLostNames() {
+	ctx := s.Context()
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		_, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
+		require.Error(s, err, "a volume whose names were lost is listed as empty")
+	}
+	s.connect()
+	_, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
+	require.ErrorIs(s, err, errcode.DataMissing)
+	_, err = s.volume.Create(ctx, format.RootID, "directory", namespace.NewInode{Mode: fs.ModeDir})
+	require.ErrorIs(s, err, errcode.DataMissing)
+	_, err = metaclient.Call(ctx, s.admin.Meta(), 1, wire.ExportDirectory, &wire.ExportDirectoryRequest{Volume: uint64(s.volume.GetID()), Directory: format.RootID[:]})
+	require.ErrorIs(s, err, errcode.DataMissing)
+	runFsck := func() (*keyed.Report, error) {
+		return keyed.Run(ctx, &keyed.Cluster{Client: s.admin, Network: s.cluster.NewClientConfig(s.newName("fsck")).Network}, "")
+	}
+	report, err := runFsck()
+	require.ErrorIs(s, err, errcode.Corrupt)
+	require.Len(s, report.MetadataProblems, 1)
+	require.Contains(s, report.MetadataProblems[0], simcluster.VolumeName)
+
+	require.NoError(s, s.admin.DeleteVolume(ctx, simcluster.VolumeName))
+	require.NoError(s, s.admin.CreateVolume(ctx, "replacement"))
+	s.volume = s.openVolume("replacement")
+	clear(s.files)
+	s.requireFiles(s.volume, s.files)
+	s.writeFile("file")
+	_, err = runFsck()
+	require.NoError(s, err)
 }

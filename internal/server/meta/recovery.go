@@ -25,6 +25,9 @@ const repairPageFiles = 256
 func (shardMachine) Recover(tx kv.Writer, entry consensus.Entry) {
 	content.RestartFeed(tx, entry.GetRecoveryNumber())
 	content.ResetRepair(tx)
+	if entry.Index == 1 {
+		content.RecordEmptyRestart(tx, entry.GetRecoveryNumber())
+	}
 	readlease.ResetHolders(tx, entry)
 	namespace.RenumberTombstones(tx, entry.GetRecoveryNumber())
 }
@@ -57,13 +60,31 @@ func (l *shardLeader) repairShard(ctx context.Context) (bool, error) {
 	if err = cmp.Or(clusterErr, err); err != nil || version <= completedVersion {
 		return false, err
 	}
-	for _, step := range []func(context.Context) error{l.repairVolumes, l.repairFiles, l.deleteTrimmedRecords} {
+	for _, step := range []func(context.Context) error{l.reportEmptyRestart, l.repairVolumes, l.repairFiles, l.deleteTrimmedRecords} {
 		if err := step(ctx); err != nil {
 			return false, err
 		}
 	}
 	l.server.config.Logger.Info("repaired the shard after a recovery", "group", l.Index)
 	return false, l.proposeStep(ctx, kindRepair, &wire.RepairCommand{CompletedVersion: version})
+}
+
+// reportEmptyRestart returns once the gates refuse the volumes whose names the shard has lost. Below feature level 4, it only logs that.
+func (l *shardLeader) reportEmptyRestart(ctx context.Context) error {
+	recovery := &wire.ShardRecovery{Shard: l.Index, RecoveryNumber: l.getRecoveryNumber()}
+	err := l.group.Read(ctx, func(reader kv.Reader) error {
+		recovery.EmptyRecoveryNumber = content.GetEmptyRecoveryNumber(reader)
+		return nil
+	})
+	if err != nil || recovery.EmptyRecoveryNumber == 0 {
+		return err
+	}
+	if !l.server.features.HasLevel(format.FeatureLevel4) {
+		l.server.config.Logger.Error("the shard restarted empty, and its volumes list as empty below feature level 4", "group", l.Index)
+		return nil
+	}
+	_, err = routing.Call(ctx, l.server.router, format.ClusterGroup, wire.ReportShardRecovery, recovery)
+	return err
 }
 
 func (l *shardLeader) readVolumeFacts(ctx context.Context, volume format.VolumeID) (facts cluster.VolumeFacts, err error) {

@@ -78,7 +78,10 @@ func (c *Cluster) Check(ctx context.Context, state *State, checkpointPath string
 	err = c.VisitVolumes(ctx, func(volume *wire.Volume) error {
 		wasDeleted := new(atomic.Bool)
 		volumes[volume.Id] = checkedVolume{name: volume.Name, wasDeleted: wasDeleted}
-		if c.Config().Identity == nil {
+		if volume.HasLostNames {
+			volumeProblems = append(volumeProblems, volume.Name+": "+wire.LostNamesMessage)
+		}
+		if volume.HasLostNames || c.Config().Identity == nil {
 			return nil
 		}
 		switch opened, err := c.OpenVolume(ctx, volume.Name); {

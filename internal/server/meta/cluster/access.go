@@ -64,6 +64,7 @@ func readAccess(reader kv.Reader, query *wire.ReadAccessRequest) *wire.ReadAcces
 	answer.SiteRole = GetSite(reader).Role
 	deviceKey := decodePrincipal(query.Principal)
 	volume := findVolume(reader, query.Volume)
+	answer.HasLostNames = volume.GetHasLostNames()
 	if volume != nil && len(deviceKey) > 0 {
 		answer.AssignedRole = getRole(reader, deviceKey, volume.Name)
 	}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
@@ -80,12 +81,35 @@ func GetRepairVersion(reader kv.Reader) uint64 {
 
 // IsRecoveryRecorded reports whether a repair has started for recovery.
 func IsRecoveryRecorded(reader kv.Reader, recovery *wire.ShardRecovery) bool {
-	recorded := wire.DecodeStored[wire.ShardRecovery](reader.Get(encodeIDKey(prefixShardRecovery, uint64(recovery.Shard))))
-	return recorded.GetRecoveryNumber() >= recovery.RecoveryNumber
+	recorded := loadShardRecovery(reader, recovery.Shard)
+	return recorded.GetRecoveryNumber() >= recovery.RecoveryNumber && recorded.GetEmptyRecoveryNumber() >= recovery.EmptyRecoveryNumber
+}
+
+func loadShardRecovery(reader kv.Reader, shard uint32) *wire.ShardRecovery {
+	return wire.DecodeStored[wire.ShardRecovery](reader.Get(encodeIDKey(prefixShardRecovery, uint64(shard))))
+}
+
+// markLostVolumes marks every volume whose names were in a shard that has restarted empty. No server can tell which were unused.
+func markLostVolumes(tx kv.Writer, recovery *wire.ShardRecovery) {
+	for _, key := range listKeys(tx, []byte{prefixVolume}) {
+		volume := wire.DecodeStored[wire.Volume](tx.Get(key))
+		if !chain.IsGroupName(volume.Name) && format.GetVolumeShard(format.VolumeID(volume.Id), recovery.InitialShardCount) == recovery.Shard {
+			volume.HasLostNames = true
+			storeVolume(tx, volume)
+		}
+	}
 }
 
 func applyShardRecovery(tx kv.Writer, recovery *wire.ShardRecovery) {
 	if !IsRecoveryRecorded(tx, recovery) {
+		recorded := loadShardRecovery(tx, recovery.Shard)
+		if recovery.EmptyRecoveryNumber > recorded.GetEmptyRecoveryNumber() {
+			markLostVolumes(tx, recovery)
+		}
+		recovery = &wire.ShardRecovery{
+			Shard: recovery.Shard, RecoveryNumber: max(recovery.RecoveryNumber, recorded.GetRecoveryNumber()),
+			EmptyRecoveryNumber: max(recovery.EmptyRecoveryNumber, recorded.GetEmptyRecoveryNumber()),
+		}
 		tx.Set(encodeIDKey(prefixShardRecovery, uint64(recovery.Shard)), wire.MustMarshal(recovery))
 		highestSessionID.raise(tx, format.GetRecoveryBase(recovery.RecoveryNumber)) // Clients detect a recovery by their session IDs.
 		startRepair(tx)
@@ -96,7 +120,17 @@ func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer
 	if err := s.config.Router.CheckCaller(caller); err != nil {
 		return nil, err
 	}
-	return &wire.Empty{}, s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{ShardRecovery: recovery}).err
+	if recovery.EmptyRecoveryNumber > 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
+			return nil, err
+		}
+		recovery.InitialShardCount = s.config.ShardCount
+	}
+	err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{ShardRecovery: recovery}).err
+	if err == nil && recovery.EmptyRecoveryNumber > 0 { // The shard serves names again after the reply.
+		_, err = s.refreshGates(ctx)
+	}
+	return &wire.Empty{}, err
 }
 
 // VolumeFacts is what a shard's repair compares its own records of a volume with.

@@ -3,6 +3,9 @@ package content
 // What a shard does after a recovery (see package consensus), in which it or another group may have lost commits.
 
 import (
+	"encoding/binary"
+
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -23,6 +26,27 @@ func GetRecoveryNumber(reader kv.Reader) uint32 {
 
 // ResetRepair makes RepairCursor 0 until a repair has compared the files with their inodes.
 func ResetRepair(tx kv.Writer) { tx.Delete(makeIntegerKey(prefixAccessCursor, uint64(RepairCursor))) }
+
+// emptyRecoveryKey shares the table of the cursors. No command reads it, so a replica of an earlier release may lack it.
+var emptyRecoveryKey = makeIntegerKey(prefixAccessCursor, 1<<32)
+
+// RecordEmptyRestart sets the result of GetEmptyRecoveryNumber.
+func RecordEmptyRestart(tx kv.Writer, recoveryNumber uint32) {
+	tx.Set(emptyRecoveryKey, binary.BigEndian.AppendUint64(nil, uint64(recoveryNumber)))
+}
+
+// GetEmptyRecoveryNumber returns the number of the recovery in which the shard restarted empty, or 0 once a repair has followed it.
+func GetEmptyRecoveryNumber(reader kv.Reader) uint32 {
+	return uint32(decodeInteger(reader.Get(emptyRecoveryKey)))
+}
+
+// CheckLossRecorded fails while the shard could serve a volume whose names it has lost as an unused one.
+func CheckLossRecorded(reader kv.Reader) error {
+	if number := GetEmptyRecoveryNumber(reader); number > 0 {
+		return errcode.New(errcode.Unavailable, "the shard restarted empty in recovery %d, and has not reported its lost volumes yet", number)
+	}
+	return nil
+}
 
 // ListTrimmedSequences returns up to MaxTrimRecords of the records above after that RestartFeed has left behind.
 func ListTrimmedSequences(reader kv.Reader, after uint64) (sequences []uint64) {
@@ -76,6 +100,9 @@ func (b *Batch) Repair(command *wire.RepairCommand) error {
 		fence.store(b.tx, volume)
 	}
 	RepairCursor.Advance(b.tx, command.CompletedVersion)
+	if command.CompletedVersion > 0 {
+		b.tx.Delete(emptyRecoveryKey)
+	}
 	return nil
 }
 

@@ -17,7 +17,7 @@ type treeVersion struct{ volume, snapshot uint64 }
 func (v treeVersion) bindReader(read func(treeReader) error) func(kv.Reader) error {
 	return func(live kv.Reader) error {
 		reader, err := content.OpenSnapshot(live, format.VolumeID(v.volume), v.snapshot)
-		if err != nil {
+		if err = cmp.Or(content.CheckLossRecorded(live), err); err != nil {
 			return err
 		}
 		return read(treeReader{reader, format.VolumeID(v.volume)})

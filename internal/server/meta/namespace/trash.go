@@ -269,11 +269,18 @@ func (t treeWriter) setTrashPolicy(policy *wire.TrashPolicy) error {
 	if err := cmp.Or(validateTrashPolicy(policy), t.checkNotDeleted()); err != nil || proto.Equal(policy, summary.Policy) {
 		return err
 	}
-	if policy.Version != summary.Policy.Version+1 {
-		return errcode.New(errcode.Conflict, "trash policy: version %d does not follow version %d", policy.Version, summary.Policy.Version)
+	if err := checkPolicyVersion(policy, summary.Policy); err != nil {
+		return err
 	}
 	summary.Policy = policy
 	t.storeTrashSummary(summary)
+	return nil
+}
+
+func checkPolicyVersion(next, current *wire.TrashPolicy) error {
+	if next.Version != current.Version+1 {
+		return errcode.New(errcode.Conflict, "trash policy: version %d does not follow version %d", next.Version, current.Version)
+	}
 	return nil
 }
 

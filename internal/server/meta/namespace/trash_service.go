@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -214,8 +216,17 @@ func (s *service) setTrashPolicy(ctx context.Context, peer rpc.Peer, request *wi
 	if err := validateTrashPolicy(policy); err != nil {
 		return nil, err
 	}
+	// The audit entry precedes the change, so that no change lacks one. Under the lock, only a change that will apply gets one.
+	lock := s.policyLocks[s.getVolumeShard(request.Volume)]
+	if err := lock.Acquire(ctx, 1); err != nil {
+		return nil, errcode.New(errcode.Unavailable, "wait for another change of a trash policy: %v", err)
+	}
+	defer lock.Release(1)
 	summary, err := s.readSummaryAsLeader(ctx, request.Volume)
-	if err == nil && policy.Version > summary.Policy.Version {
+	if err == nil && !proto.Equal(policy, summary.Policy) {
+		if err := checkPolicyVersion(policy, summary.Policy); err != nil {
+			return nil, err
+		}
 		detail := fmt.Sprintf("retention %v, at most %d entries and %d blocks", policy.GetRetention(), policy.MaxRecordCount, policy.MaxBlockCount)
 		err = s.recordAudit(ctx, &wire.AuditEntry{Action: wire.AuditEntry_SET_TRASH_POLICY, Caller: peer.Name, Volume: request.Volume, Detail: detail})
 	}
