@@ -27,10 +27,11 @@ const revokedName = "storage-1"
 func pairSites(t *testing.T, primary, standby *devcluster.Cluster) {
 	command := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", primary.ConfigPath(), "mirror", "run", "--standby", standby.ConfigPath())
 	require.NoError(t, command.Start())
-	client := devclustertest.Dial(t, primary)
+	client, standbyClient := devclustertest.Dial(t, primary), devclustertest.Dial(t, standby)
 	require.Eventually(t, func() bool {
 		site, err := mirror.GetSite(t.Context(), client)
-		return err == nil && site.PeerId != 0
+		standbySite, standbyErr := mirror.GetSite(t.Context(), standbyClient)
+		return err == nil && site.PeerId != 0 && standbyErr == nil && standbySite.HasWholeCatalog()
 	}, waitTimeout, pollInterval)
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
