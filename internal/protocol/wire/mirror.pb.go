@@ -2007,8 +2007,10 @@ type ImportWindowRequest struct {
 	// A snapshot retains these. The request fails with Conflict if none does.
 	RetainedExtents []*Extent     `protobuf:"bytes,6,rep,name=retained_extents,json=retainedExtents,proto3" json:"retained_extents,omitempty"`
 	Holes           []*BlockRange `protobuf:"bytes,7,rep,name=holes,proto3" json:"holes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in CommitRequest.
+	OmitRetainedBlocks bool `protobuf:"varint,8,opt,name=omit_retained_blocks,json=omitRetainedBlocks,proto3" json:"omit_retained_blocks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ImportWindowRequest) Reset() {
@@ -2088,6 +2090,13 @@ func (x *ImportWindowRequest) GetHoles() []*BlockRange {
 		return x.Holes
 	}
 	return nil
+}
+
+func (x *ImportWindowRequest) GetOmitRetainedBlocks() bool {
+	if x != nil {
+		return x.OmitRetainedBlocks
+	}
+	return false
 }
 
 type MirrorProgress_Exception struct {
@@ -2537,7 +2546,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\vhas_garbage\x18\x02 \x01(\bR\n" +
 	"hasGarbage\x12&\n" +
 	"\x0fhas_stale_trash\x18( \x01(\bR\rhasStaleTrash\x12\"\n" +
-	"\rnext_trash_id\x18) \x01(\x04R\vnextTrashId\"\xc8\x02\n" +
+	"\rnext_trash_id\x18) \x01(\x04R\vnextTrashId\"\xfa\x02\n" +
 	"\x13ImportWindowRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x12\n" +
@@ -2545,7 +2554,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x12.blindfs.FileStateR\x05state\x12)\n" +
 	"\aextents\x18\x05 \x03(\v2\x0f.blindfs.ExtentR\aextents\x12:\n" +
 	"\x10retained_extents\x18\x06 \x03(\v2\x0f.blindfs.ExtentR\x0fretainedExtents\x12)\n" +
-	"\x05holes\x18\a \x03(\v2\x13.blindfs.BlockRangeR\x05holesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x05holes\x18\a \x03(\v2\x13.blindfs.BlockRangeR\x05holes\x120\n" +
+	"\x14omit_retained_blocks\x18\b \x01(\bR\x12omitRetainedBlocksB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_mirror_proto_rawDescOnce sync.Once

@@ -2198,6 +2198,16 @@ func (m *ImportWindowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitRetainedBlocks {
+		i--
+		if m.OmitRetainedBlocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Holes) > 0 {
 		for iNdEx := len(m.Holes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3183,6 +3193,9 @@ func (m *ImportWindowRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmitRetainedBlocks {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8173,6 +8186,26 @@ func (m *ImportWindowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitRetainedBlocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitRetainedBlocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,6 +91,7 @@ func (s *Server) handleImportWindow(ctx context.Context, _ rpc.Peer, request *wi
 		return nil, err
 	}
 	target := s.getFileShard(key.File)
+	request.OmitRetainedBlocks = s.features.HasLevel(format.FeatureLevel4)
 	if err = s.admitImport(ctx, request.Target, target, request.State.Generation); err == nil {
 		_, err = proposeCommand[wire.Empty](ctx, target, kindImportWindow, request)
 	}

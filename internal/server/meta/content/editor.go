@@ -178,7 +178,7 @@ func (e *editor) storeExtents(key []byte, extents page) {
 // covers it, and otherwise reported to storage.
 func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind) {
 	if !e.isPinned(removed.born, died) {
-		e.dropReference(kind, removed, true)
+		e.dropExtent(kind, removed, 0)
 		return
 	}
 	if state := e.record.State; e.isUncounted(died) {
@@ -196,6 +196,25 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 	}
 	e.addFingerprint(removed)
 	e.record.RetainedCount++
+}
+
+// dropExtent is dropReference for an extent that is still mapped, or else left the map at generation died. With
+// FirstUncountedGeneration, FileState.StoredBlockCount sums extents, even those that share a version.
+func (e *editor) dropExtent(kind wire.Change_Kind, removed extent, died uint64) {
+	count := e.record.State.StoredBlockCount
+	if !e.isUncounted(died) {
+		count -= min(removed.end-removed.first, count)
+	}
+	if e.dropReference(kind, removed, died == 0); e.record.FirstUncountedGeneration != 0 {
+		e.record.State.StoredBlockCount = count
+	}
+}
+
+// omitRetainedBlocks precedes a change of a file. It sets FirstUncountedGeneration if that change can retain an extent.
+func (e *editor) omitRetainedBlocks() {
+	if e.record.FirstUncountedGeneration == 0 && e.record.NewestPin != 0 && !e.record.HasSharedVersions {
+		e.record.FirstUncountedGeneration = e.record.State.Generation + 1
+	}
 }
 
 // isUncounted reports whether FileState.StoredBlockCount omits a retained extent that left the map at generation died.

@@ -86,7 +86,9 @@ func (b *Batch) ImportWindow(request *wire.ImportWindowRequest) error {
 		return err
 	}
 	fence := LoadVolumeFence(b.tx, key.Volume)
-	e.preserveState(&fence)
+	if e.preserveState(&fence); request.OmitRetainedBlocks {
+		e.omitRetainedBlocks()
+	}
 	generation := max(e.record.State.Generation+1, state.Generation)
 	e.truncateBlocks(state.BlockCount, generation)
 	for _, hole := range request.Holes {

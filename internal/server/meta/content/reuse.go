@@ -67,8 +67,8 @@ func (e *editor) startRetainedIndex(request *wire.CommitRequest) {
 	if request.ListFingerprints && e.record.NewestPin != 0 {
 		e.record.ListsFingerprints = true
 	}
-	if request.OmitRetainedBlocks && e.record.FirstUncountedGeneration == 0 && e.record.NewestPin != 0 && !e.record.HasSharedVersions {
-		e.record.FirstUncountedGeneration = e.record.State.Generation + 1
+	if request.OmitRetainedBlocks {
+		e.omitRetainedBlocks()
 	}
 }
 

@@ -158,12 +158,7 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 		if e.isIndexed(died) {
 			e.batch.tx.Delete(e.makeIndexKey(retained, died))
 		}
-		storedBlockCount := e.record.State.StoredBlockCount
-		e.dropReference(wire.Change_Kind(record.value[encodedExtentSize]), retained, false)
-		// The count may have lost a shared version when its mapped copy left. Too low a count would make programs skip data.
-		if e.isUncounted(died) || e.record.FirstUncountedGeneration != 0 && e.record.HasSharedVersions {
-			e.record.State.StoredBlockCount = storedBlockCount
-		}
+		e.dropExtent(wire.Change_Kind(record.value[encodedExtentSize]), retained, died)
 		e.removeFingerprint(retained)
 		e.record.RetainedCount--
 		if len(record.value) > encodedExtentSize+1 {
