@@ -16,5 +16,5 @@ The time of a decision is bounded from below by the last request that reached th
 A doubtful deletion makes its blocks unconfirmed, and does not wait for the shard. That state is durable, and the orphan pass already deletes conditionally on the operation. Two more cases followed:
 
 - An old `ADDED` would confirm a new copy and drop its operation, which may still commit. So outside a primary the feed confirms nothing.
-- A put of blocks that are still stored writes nothing. It now passes them to its operation. That is durable only at the next checkpoint, which leaves a gap: both acknowledging servers have
-  regained a deleted copy in one crash, crash again before the checkpoint, and the commit comes over 5 s after their second start.
+- A put of blocks that are still stored must pass them to its operation. The first fix changed only the index, which is durable at the next checkpoint, so a crash before it let a replayed deletion erase them.
+  Such a put now writes a new record. That costs a second write for a copy that arrives after its blocks were confirmed, which also needs space. A repetition by the same operation still writes nothing.

@@ -7,8 +7,9 @@
 **Cause.** The count fell only when an extent's last reference ended.
 
 **Fix.** From feature level 4 on, a file's first commit under a pin records its generation. Extents that leave the map from then on leave the count at once.
-Earlier ones count until their snapshots expire. A standby's files count as before until their first commit, and one that a rollback has changed can count too much.
+Earlier ones count until their snapshots expire. A standby's imports record that generation too.
+A rollback maps versions again that a snapshot retains, so the count of such a file now sums its extents, and not their references. A file that was rolled back below level 4 keeps the old count.
 
 **Cost.** One field in each commit, and in the record of each file that changes under a pin.
 
-**Test.** `TestStoredBlockCountOmitsBlocksOfSnapshots`.
+**Tests.** `TestStoredBlockCountOmitsBlocksOfSnapshots`, `TestStoredBlockCountOfPromotedStandbyOmitsBlocksOfSnapshots` (258 blocks instead of 3 before the fix), `TestStoredBlockCountFollowsImportsAndRollbacks`.

@@ -6,4 +6,7 @@
 
 **Cause.** Both sites have the same authority and server names, and the check of a proxy compares only names.
 
+**Not covered by the fix of [twin2](twin2-revocation-prevents-fence.md).** That one identifies the other site by the address that it dials, which an incoming call lacks. Checking only proxies would not be enough either, since
+Raft and every other call between metadata servers also identify the caller by name. The topology would have to record each server's key, and every join with a new key would need a quorum. That was not built.
+
 **Test.** `TestServerOfSameNameInOtherSiteCannotForwardCall` is expected to fail.

@@ -8,8 +8,9 @@
 
 **Fix.** A server counts as lost only if it is both, which the drain of a server that is down brings about at once. For any other silent server that may have the last copy, `fsck` exits with 5 and names it.
 
-**What remains (rst9-evicted).** A server that was drained while it ran, and is then down beyond the eviction delay, is both too. Telling the two apart needs a flag in the placement map that only the operator's drain sets.
+**The second fix (rst9-evicted).** A server that was drained while it ran, and is then down beyond the eviction delay, is both too. So from feature level 4 on, the placement map has a flag that only the drain of a server that is down sets.
+The server's return or `drain --cancel` clears it. A server that was drained before that level must be drained again.
 
 **Cost.** Evicted servers that are lost must be drained before `fsck` names files.
 
-**Test.** `TestSilentServersCountAsLostOnlyAfterDrain`, with a marker for the remainder.
+**Test.** `TestSilentServersCountAsLostOnlyAfterDrain`.

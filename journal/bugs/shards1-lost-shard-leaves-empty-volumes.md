@@ -1,12 +1,21 @@
-# shards1: a volume of a lost shard is empty, without an error (open)
+# shards1: a volume of a lost shard was empty, without an error
 
 **Found by** a model comparing the manual with the promises.
 
-**Symptom.** After `force-rejoin --lost-shards`, a volume whose names were in that shard lists as empty, and `fsck` reports nothing.
+**Symptom.** After `force-rejoin --lost-shards`, a volume whose names were in that shard listed as empty, and `fsck` reported nothing. A backup of it was empty too.
 
-**Cause.** A shard stores no root inode until a volume's first change, so a lost volume looks like an unused one.
+**Cause.** A shard stores no root inode until a volume's first change, so a lost volume looked like an unused one.
 
-**Not built.** A missing root in a recovered shard is no proof: it would name every unused volume, and the first write would hide the loss. The shard must record that it restarted empty,
-and the cluster group must then suspend its volumes until `backup confirm`. `Recover` runs without a feature level, so that record needs its own logged command before the shard serves.
+**Fix.** A recovery whose first entry has index 1 records that the shard restarted empty. No command reads that record, so replicas of two releases do not diverge. The shard serves no names until its leader has
+reported it. The cluster group then marks each volume of that shard, and the gates refuse every request for its names with `DataMissing`. `fsck` names it. Members, holds and the deletion still work.
+The mark is part of the volume's record, so a failback replaces it together with the files. The mirror stops at a recovery before it could copy the mark to an intact standby.
 
-**Test.** The case with `--lost-shards` in `internal/server/meta/force_rejoin_test.go`, marked as a known bug.
+| Rejected option | Why |
+| --- | --- |
+| Suspend the volumes until `backup confirm` | The recovery's steps confirm every volume before `fsck`, which would hide the loss again. |
+| Mark the volumes before the shard restarts | If its log is found in between, intact volumes stay refused. |
+| Check only in the gate | A request that it has admitted during the outage waits for the shard's first leader. |
+
+**Cost.** One lookup of an absent key in each read of names. An unused volume of that shard is refused too. Below feature level 4 the leader only logs an error.
+
+**Test.** `TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost`.

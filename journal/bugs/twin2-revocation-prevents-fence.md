@@ -1,11 +1,23 @@
-# twin2 (open): in a pair with shared server names, a revocation prevents the fence
+# twin2: in a pair with shared server names, a revocation prevented the fence
 
 **Found by** a model testing the fixes of code1 and dr14. The fourth release has it too.
 
-**Symptom.** The primary's three metadata servers are replaced and revoked. After a later promotion both sites acknowledge writes, although they reach each other. 2 of 2 runs; a new pair passes.
+**Symptom.** The primary's three metadata servers are replaced and revoked. After a later promotion both sites acknowledge writes, although they reach each other. The same follows if the standby's are replaced.
 
-**Cause.** It is the rest of [names1](names1-sites-share-server-names.md): the revocations cover the standby's servers of those names, and `fetchPeerSite` takes a refused certificate for silence.
+**Cause.** It is the rest of [names1](names1-sites-share-server-names.md): the revocations cover the other site's servers of those names. The site that has them refused the other, whichever dialled, and `fetchPeerSite` took that for silence.
 
-**Open.** `revoke-server` fails and names the servers that need new keys, but only after it has revoked, since a stolen key must be revocable. No fix was tried. `status` should also warn of a peer that has not answered for a minute.
+**Fix.** The site that has revoked still dials the other's recorded addresses, and there accepts a revoked certificate that has one of its own servers' names. Such an answer can fence, but changes no address.
+If the caller is the promoted site, it sends its state from a linearizable read, on which the old primary acts without asking back. So that this arrives before the first write, a check repeats its calls every 250 ms,
+and a server's first check begins only once its cluster has a quorum.
 
-**Test.** None.
+| Rejected option | Why |
+| --- | --- |
+| Revoke a key instead of a name | Stored revocations and released clients have only names, and the authority does not know every key that it has issued. |
+| Admit revoked servers to `GetSite` at the listener | A stolen key could then connect from anywhere, and the rule "revoked servers cannot connect" would need an exception in the transport. |
+| Fence a primary whose peer's certificate is refused | The usual peer is a standby, so a revocation would stop the service. |
+
+**Cost.** A revoked key of a site's own metadata server can fence that site, if its holder also answers at the other site's address. `mirror promote --fenced` undoes that. While the other site is down, a server serves up to 2 s later after its start.
+
+**What remains.** If each site has revoked the names of all the other's metadata servers, neither accepts the other's calls. That takes a site that has added and retired servers while it kept its first ones.
+
+**Test.** `TestRevocationOfSharedNameDoesNotPreventFence`, on real processes. Both cases failed before the fix with an acknowledged `mkdir`.
