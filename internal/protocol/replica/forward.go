@@ -18,6 +18,8 @@ import (
 const (
 	// largeTransferBlocks is the size from which the time of a put or get follows its bytes, and not its messages.
 	largeTransferBlocks = 32
+	// extraCopiesDuration is the time that two more copies of a block take on a link of 1 Gbit/s.
+	extraCopiesDuration = 2 * format.SealedBlockSize * 8 * time.Nanosecond
 	// maxForwardingLatency is the recent peak latency above which small puts are not forwarded.
 	maxForwardingLatency = peer.MaxLANUploadAge - timing.ProbeInterval
 	// lateForwarderPeriod is how long a late forwarder counts as a sign of congested servers.
@@ -36,6 +38,13 @@ func (c *Client) shouldForward(blockCount uint32) bool {
 	}
 	// The latency of a client on a WAN may be that of its own link, unless a forwarder has held a put.
 	return !c.IsCongested() || c.meta.IsOnWAN() && !c.wasForwarderLate()
+}
+
+// isDirectFaster reports whether the forwarder's round trip to its peers takes longer than two more copies of the puts in flight
+// (journal/direct-puts.md). A client that is much farther from the servers than they are from each other may have a slow link.
+func (c *Client) isDirectFaster(serverRoundTrip time.Duration) bool {
+	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip &&
+		time.Duration(c.pendingBlockCount.Load())*extraCopiesDuration <= serverRoundTrip
 }
 
 func (c *Client) wasForwarderLate() bool {
@@ -62,7 +71,7 @@ type forwardedPut struct {
 // beginForwarding ends stageKeys. The servers without a key get the fragment directly.
 func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 	forwarderIndex, peerIndices := p.selectForwarder(keys)
-	if forwarderIndex < 0 || len(peerIndices) == 0 {
+	if forwarderIndex < 0 || len(peerIndices) == 0 || p.client.isDirectFaster(keys[forwarderIndex].serverRoundTrip) {
 		p.stage = stageDirect
 		return
 	}

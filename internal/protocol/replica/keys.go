@@ -29,8 +29,7 @@ const (
 // keySlot is what a client knows of one server's receipt key.
 type keySlot struct {
 	// key is nil unless one is cached.
-	key         *receipt.ExpandedKey
-	incarnation uint64
+	receiptKey
 	arrivalTime time.Time
 	// fetch is nil unless a request is in flight.
 	fetch *keyFetch
@@ -39,6 +38,8 @@ type keySlot struct {
 type receiptKey struct {
 	key         *receipt.ExpandedKey
 	incarnation uint64
+	// serverRoundTrip is that of the wire.ReceiptKey.
+	serverRoundTrip time.Duration
 }
 
 // groupKeys has the receipt key of each current server of a location. A missing one has a nil key.
@@ -57,7 +58,7 @@ func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 		if slot := server.key; slot.arrivalTime.Before(dialTimes[index]) {
 			slot.key = nil
 		} else if slot.key != nil {
-			keys[index] = receiptKey{slot.key, slot.incarnation}
+			keys[index] = slot.receiptKey
 			keyCount++
 		}
 	}
@@ -184,7 +185,8 @@ func (c *Client) endKeyFetch(server *server, key *wire.ReceiptKey) (waiters []*h
 	defer c.mutex.Unlock()
 	slot := server.key
 	if key != nil {
-		slot.key, slot.incarnation, slot.arrivalTime = append(receipt.Key{}, key.Key...).Expand(), key.Incarnation, time.Now()
+		slot.receiptKey = receiptKey{append(receipt.Key{}, key.Key...).Expand(), key.Incarnation, time.Duration(key.ServerRoundTrip)}
+		slot.arrivalTime = time.Now()
 	}
 	fetch := slot.fetch
 	slot.fetch = nil

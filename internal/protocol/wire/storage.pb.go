@@ -498,11 +498,13 @@ func (x *ReceiptKeyRequest) GetPadding() []byte {
 
 // ReceiptKey is a secret of the caller and one incarnation of a storage server.
 type ReceiptKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The server's shortest round trip to another server, in nanoseconds, or 0 if unknown. Forwarding adds about that to a put.
+	ServerRoundTrip uint64 `protobuf:"varint,150,opt,name=server_round_trip,json=serverRoundTrip,proto3" json:"server_round_trip,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReceiptKey) Reset() {
@@ -545,6 +547,13 @@ func (x *ReceiptKey) GetKey() []byte {
 func (x *ReceiptKey) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReceiptKey) GetServerRoundTrip() uint64 {
+	if x != nil {
+		return x.ServerRoundTrip
 	}
 	return 0
 }
@@ -746,11 +755,12 @@ const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"has_failed\x18\x02 \x01(\bR\thasFailed\"-\n" +
 	"\x11ReceiptKeyRequest\x12\x18\n" +
-	"\apadding\x18\x01 \x01(\fR\apadding\"@\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"m\n" +
 	"\n" +
 	"ReceiptKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"|\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
+	"\x11server_round_trip\x18\x96\x01 \x01(\x04R\x0fserverRoundTrip\"|\n" +
 	"\n" +
 	"GetRequest\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.blindfs.FragmentRangeR\x06ranges\x12 \n" +

@@ -19,7 +19,7 @@ const (
 )
 
 func (s *Server) handleGetReceiptKey(caller rpc.Peer, _ *wire.ReceiptKeyRequest, reply func(*wire.ReceiptKey, error)) {
-	reply(&wire.ReceiptKey{Key: s.receiptSecret.DeriveKey(caller), Incarnation: s.incarnation}, nil)
+	reply(&wire.ReceiptKey{Key: s.receiptSecret.DeriveKey(caller), Incarnation: s.incarnation, ServerRoundTrip: uint64(s.pool.GetShortestRoundTrip())}, nil)
 }
 
 // resolveForwards returns the index of each forward's server. They and this server must serve the fragment's
