@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// smallTransferBlocks is the size up to which a needless copy of a put or get costs little.
+	smallTransferBlocks = peer.SampleSize / format.BlockSize
 	// largeTransferBlocks is the size from which the time of a put or get follows its bytes, and not its messages.
 	largeTransferBlocks = 32
 	// extraCopiesDuration is the time that two more copies of a block take on a link of 1 Gbit/s.
@@ -54,7 +56,7 @@ func (c *Client) wasForwarderLate() bool {
 
 // isCopyExpensive reports whether a needless copy of the fragment can cost more than a round trip that avoids it.
 func (p *quorumPut) isCopyExpensive() bool {
-	return p.request.Range.BlockCount > peer.SampleSize/format.BlockSize && p.client.meta.IsOnWAN()
+	return p.request.Range.BlockCount > smallTransferBlocks && p.client.meta.IsOnWAN()
 }
 
 // forwardedPut is an upload to one server, the forwarder, which sends the fragment to its peers and returns their receipts.
@@ -108,13 +110,13 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 // A put that follows the read of its base prefers the same server, and so carries the TCP acknowledgement of that read.
 func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerIndices []int) {
 	forwarderIndex, peerIndices = -1, make([]int, 0, replicaCount)
-	rotation := int((p.client.rotation.Add(1) - 1) % replicaCount)
-	for offset := range replicaCount {
-		switch index := (rotation + offset) % replicaCount; {
+	var ranked [replicaCount]readTarget
+	for _, target := range (location{current: p.location.current}).rankReplicas(ranked[:0], p.client.rotation.Add(1)-1, p.isLatencyBound) {
+		switch index := slices.Index(p.location.current, target.server); {
 		case keys[index].key == nil:
-		case forwarderIndex < 0 && p.location.current[index].isHealthy(p.Now):
+		case forwarderIndex < 0 && target.rank == rankHealthy:
 			forwarderIndex = index
-		case !p.location.current[index].Down:
+		case !target.server.Down:
 			peerIndices = append(peerIndices, index)
 		}
 	}
@@ -126,6 +128,7 @@ func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerInd
 
 // recordForwarded takes a forwarder's answer, and returns the indices of the peers that it reports as failed.
 func (p *quorumPut) recordForwarded(f *forwardedPut, attempt *hedge.Attempt, response *wire.PutResponse) (failedIndices []int) {
+	p.recordLatency(f.forwarderIndex, attempt)
 	results := response.GetForwards()
 	for resultIndex, result := range results[:min(len(results), len(f.peerIndices))] {
 		if index := f.peerIndices[resultIndex]; hmac.Equal(result.Receipt, f.expectedReceipts[index]) {
@@ -172,7 +175,7 @@ func (p *quorumPut) watchForwarder(ctx context.Context) {
 // isSmallUploadLate needs no evidence of a fault, because the copies of a few blocks cost little on a LAN. A caller can wait for
 // several puts in a row, such as two batches of a combiner.
 func (p *quorumPut) isSmallUploadLate() bool {
-	return p.request.Range.BlockCount <= peer.SampleSize/format.BlockSize && !p.client.meta.IsOnWAN() &&
+	return p.request.Range.BlockCount <= smallTransferBlocks && !p.client.meta.IsOnWAN() &&
 		p.forwarded.upload.GetAge() >= 2*p.client.latency.GetHedgeDelay(peer.MaxLANUploadAge)
 }
 

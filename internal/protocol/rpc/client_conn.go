@@ -82,7 +82,9 @@ type clientConn struct {
 	isTickScheduled bool
 	// idleCheckCount counts the checks of CloseIdleConnections since the last call.
 	idleCheckCount int
-	calls          callTable
+	// recentCallCount counts the calls other than maintenance since its last check.
+	recentCallCount int
+	calls           callTable
 }
 
 type connFailure struct {
@@ -253,6 +255,9 @@ func (c *clientConn) addCall(call *pendingCall) (callID uint64, callCount int, e
 	}
 	if c.idleCheckCount = 0; !call.method.isLongPoll {
 		c.scheduleTickLocked()
+	}
+	if !call.method.isMaintenance {
+		c.recentCallCount++
 	}
 	call.monitored = c.monitor.RecordRequest(time.Now(), call.method.id, call.monitored.RequestSize)
 	if call.response == nil {

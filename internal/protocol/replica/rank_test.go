@@ -1,0 +1,74 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/protocol/peer"
+)
+
+// countSlowCalls makes callCount calls at 5 per second, and counts those that take over maxLatency on the virtual clock.
+func countSlowCalls(t *testing.T, callCount int, maxLatency time.Duration, call func() error) (slowCount int) {
+	for range callCount {
+		start := time.Now()
+		require.NoError(t, call())
+		if time.Since(start) > maxLatency {
+			slowCount++
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	return slowCount
+}
+
+func TestReadsAvoidSlowServerUntilItRecovers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.storeFragment(0, newBlock(0), 0, 1, 2)
+		read := func() error { return c.getBlocks(t, 0) }
+		require.Zero(t, countSlowCalls(t, 30, roundTrip, read))
+
+		c.withLock(func() { c.servers[1].getLatency = 40 * time.Millisecond })
+		require.LessOrEqual(t, countSlowCalls(t, 500, roundTrip, read), 5)
+
+		c.withLock(func() { c.servers[1].getLatency, c.servers[1].getCount = 0, 0 })
+		time.Sleep(peer.MaxSlowPenalty)
+		require.Zero(t, countSlowCalls(t, 30, roundTrip, read))
+		require.Equal(t, 10, c.getCounts(countGets)[1])
+	})
+}
+
+func TestSlowThirdCopyKeepsReadsFromItsServer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.withLock(func() { c.servers[1].putLatency = 40 * time.Millisecond })
+		require.Zero(t, countSlowCalls(t, 1, roundTrip, func() error { return c.putFragment(t) }))
+		require.Zero(t, countSlowCalls(t, 30, roundTrip, func() error { return c.getBlocks(t, 0) }))
+		require.Zero(t, c.getCounts(countGets)[1])
+	})
+}
+
+func TestSlowServerRarelyForwards(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.enableForwarding(t)
+		c.withLock(func() { c.servers[1].putLatency = 40 * time.Millisecond })
+		c.hasValidReceipts.Store(true)
+		require.LessOrEqual(t, countSlowCalls(t, 500, roundTrip, func() error { return c.putFragment(t) }), 5)
+	})
+}
+
+func TestReadDoesNotWaitForFirstCallOfReplica(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.storeFragment(0, newBlock(0), 0, 1, 2)
+		read := func() error { return c.getBlocks(t, 0) }
+		require.NoError(t, read())
+		require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countGets), "a lone read opens one connection")
+
+		c.withLock(func() {
+			c.servers[0].firstGetLatency, c.servers[2].firstGetLatency = 500*time.Millisecond, 500*time.Millisecond
+		})
+		require.Zero(t, countSlowCalls(t, 3, roundTrip, read))
+		require.Equal(t, []int{1, 4, 1, 0, 0}, c.getCounts(countGets))
+		require.Zero(t, countSlowCalls(t, 3, roundTrip, read))
+		require.Equal(t, []int{2, 5, 2, 0, 0}, c.getCounts(countGets))
+	})
+}
