@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
 // throttledFS makes each write to the log take as long as at bytesPerSecond.
@@ -39,16 +40,45 @@ func (f throttledFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+func (c *testCluster) restartOnSlowDisk(name string, bytesPerSecond int) {
+	disk := c.crashServer(name)
+	config := c.getServerConfig(name, disk)
+	config.FS = throttledFS{disk, bytesPerSecond}
+	server, err := Start(config)
+	require.NoError(c, err)
+	c.servers[name] = server
+}
+
+func TestRepeatedLargePutsTakeNoTurnsOfTheirSession(t *testing.T) {
+	runCluster(t, 3, func(c *testCluster) { c.storageConfig.SegmentSize = 64 << 20 }, func(c *testCluster) {
+		const bytesPerSecond, largeBlockCount, putCount = 1 << 20, 64, 24
+		c.restartOnSlowDisk("s0", bytesPerSecond)
+		file := c.createFile(1)
+		c.waitUntilHealthy()
+		otherSession := mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.Empty{}).Id
+
+		var puts, otherPuts sync.WaitGroup
+		for index := range uint64(putCount) {
+			repeated, other := c.newPut(file, 2*index*largeBlockCount, largeBlockCount), c.newPut(file, (2*index+1)*largeBlockCount, largeBlockCount)
+			other.Operation.Session = otherSession
+			for range 3 {
+				puts.Go(func() { assert.NoError(c, c.sendPut(repeated, "s0")) })
+			}
+			otherPuts.Go(func() { assert.NoError(c, c.sendPut(other, "s0")) })
+			time.Sleep(time.Millisecond)
+		}
+		otherPuts.Wait()
+		otherEndTime := time.Now()
+		puts.Wait()
+		require.Less(c, time.Since(otherEndTime), 2*time.Second, "both sessions have the same bytes to write, and take turns")
+	})
+}
+
 func TestSmallPutsOvertakeLargeOnesOnSlowDisk(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster) { c.storageConfig.SegmentSize = 64 << 20 }, func(c *testCluster) {
 		// The writer sends 4 MiB/s, and gets its quorum from the other two servers.
 		const bytesPerSecond, largeBlockCount, putInterval, putCount = 1 << 20, 64, time.Second / 16, 64
-		disk := c.crashServer("s0")
-		config := c.getServerConfig("s0", disk)
-		config.FS = throttledFS{disk, bytesPerSecond}
-		server, err := Start(config)
-		require.NoError(c, err)
-		c.servers["s0"] = server
+		c.restartOnSlowDisk("s0", bytesPerSecond)
 		file := c.createFile(1)
 		c.waitUntilHealthy()
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/admission"
+	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -30,11 +31,53 @@ func newBulkGate() *admission.Gate {
 	return &admission.Gate{MinCost: minBulkBytes, MaxCost: maxBulkBytes, TargetDelay: bulkDelay, FlowQueueCost: maxSessionBulkQueueBytes, QueueCost: maxBulkQueueBytes}
 }
 
-// awaitBulkTurn returns the callback that replaces done, or else fails the put and returns nil. Volumes take turns, and so do
-// the sessions of each. Repairs count as one session and are never refused.
-func (s *Store) awaitBulkTurn(r Range, operation Operation, done func(error)) func(error) {
+// bulkPutID identifies a large put and its repetitions, which have the same bytes (I1).
+type bulkPutID struct {
+	blocks     Range
+	operation  Operation
+	useReserve bool
+}
+
+// waitingBulkPuts merges the repetitions of a put that waits at the gate. Each would otherwise take a turn of its session
+// without writing anything, and so cause further repetitions.
+type waitingBulkPuts struct {
+	mutex     failstop.Mutex
+	callbacks map[bulkPutID][]func(error)
+}
+
+// addCallback reports whether done is the first callback of id.
+func (w *waitingBulkPuts) addCallback(id bulkPutID, done func(error)) (isFirst bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.callbacks == nil {
+		w.callbacks = map[bulkPutID][]func(error){}
+	}
+	w.callbacks[id] = append(w.callbacks[id], done)
+	return len(w.callbacks[id]) == 1
+}
+
+// takeCallbacks returns a function that calls all callbacks of id.
+func (w *waitingBulkPuts) takeCallbacks(id bulkPutID) func(error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	callbacks := w.callbacks[id]
+	delete(w.callbacks, id)
+	return func(err error) {
+		for _, done := range callbacks {
+			done(err)
+		}
+	}
+}
+
+// awaitBulkTurn returns the callback that replaces done. It returns nil if it has failed the put, or merged it with a
+// waiting one. Volumes take turns, and so do the sessions of each. Repairs count as one session and are never refused.
+func (s *Store) awaitBulkTurn(r Range, operation Operation, useReserve bool, done func(error)) func(error) {
 	if r.BlockCount <= maxSmallPutBlocks {
 		return done
+	}
+	id := bulkPutID{r, operation, useReserve}
+	if !s.bulkPuts.addCallback(id, done) {
+		return nil
 	}
 	request := admission.Request{Cost: int64(r.BlockCount) * format.SealedBlockSize, Flow: [2]any{r.Volume, operation.Session}}
 	if operation.Session != 0 {
@@ -42,7 +85,7 @@ func (s *Store) awaitBulkTurn(r Range, operation Operation, done func(error)) fu
 	}
 	// The admitted puts end with the log, and so does this wait.
 	permit, err := s.bulkGate.Acquire(context.Background(), request)
-	if err != nil {
+	if done = s.bulkPuts.takeCallbacks(id); err != nil {
 		done(errcode.New(errcode.Overloaded, "a large put of session %d has waited for the disk for over %v", operation.Session, maxBulkBacklog))
 		return nil
 	}

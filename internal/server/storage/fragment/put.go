@@ -29,7 +29,7 @@ type pendingPut struct {
 // done is called once, when every block of r is durable or the put has failed. It can run before Put
 // returns or among the log's callbacks, so it must not block, or call the store except for its statistics.
 func (s *Store) Put(r Range, operation Operation, sealedBlocks []byte, useReserve bool, done func(error)) {
-	if done = s.awaitBulkTurn(r, operation, done); done != nil {
+	if done = s.awaitBulkTurn(r, operation, useReserve, done); done != nil {
 		s.startPut(r, operation, sealedBlocks, useReserve, true, done)
 	}
 }

@@ -94,6 +94,7 @@ type Store struct {
 	hashSeed maphash.Seed
 	stalls   stallDetector
 	bulkGate *admission.Gate
+	bulkPuts waitingBulkPuts
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
