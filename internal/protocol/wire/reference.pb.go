@@ -605,7 +605,9 @@ type GetGroupDigestRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// As in ReadChangesRequest.
-	Cursor        uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The same question for other groups. It needs feature level 4.
+	FurtherGroups []uint32 `protobuf:"varint,4,rep,packed,name=further_groups,json=furtherGroups,proto3" json:"further_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,10 +663,19 @@ func (x *GetGroupDigestRequest) GetCursor() uint64 {
 	return 0
 }
 
+func (x *GetGroupDigestRequest) GetFurtherGroups() []uint32 {
+	if x != nil {
+		return x.FurtherGroups
+	}
+	return nil
+}
+
 type GetGroupDigestResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the cursor is trimmed or far from the end of the feed.
-	Digest        *uint64 `protobuf:"fixed64,1,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	Digest *uint64 `protobuf:"fixed64,1,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
+	// The answers for a prefix of further_groups. The shard stops once its scans have taken long.
+	Further       []*GetGroupDigestResponse `protobuf:"bytes,2,rep,name=further,proto3" json:"further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +715,13 @@ func (x *GetGroupDigestResponse) GetDigest() uint64 {
 		return *x.Digest
 	}
 	return 0
+}
+
+func (x *GetGroupDigestResponse) GetFurther() []*GetGroupDigestResponse {
+	if x != nil {
+		return x.Further
+	}
+	return nil
 }
 
 type WatchFeedsRequest_Feed struct {
@@ -988,13 +1006,15 @@ const file_reference_proto_rawDesc = "" +
 	"\apending\x18\x01 \x01(\bR\apending\x12\x1e\n" +
 	"\n" +
 	"referenced\x18\x02 \x01(\fR\n" +
-	"referenced\"[\n" +
+	"referenced\"\x82\x01\n" +
 	"\x15GetGroupDigestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"@\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12%\n" +
+	"\x0efurther_groups\x18\x04 \x03(\rR\rfurtherGroups\"{\n" +
 	"\x16GetGroupDigestResponse\x12\x1b\n" +
-	"\x06digest\x18\x01 \x01(\x06H\x00R\x06digest\x88\x01\x01B\t\n" +
+	"\x06digest\x18\x01 \x01(\x06H\x00R\x06digest\x88\x01\x01\x129\n" +
+	"\afurther\x18\x02 \x03(\v2\x1f.blindfs.GetGroupDigestResponseR\afurtherB\t\n" +
 	"\a_digestB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
@@ -1040,14 +1060,15 @@ var file_reference_proto_depIdxs = []int32{
 	16, // 5: blindfs.ListGroupResponse.ranges:type_name -> blindfs.FragmentRange
 	14, // 6: blindfs.ResolveFragmentsRequest.fragments:type_name -> blindfs.ResolveFragmentsRequest.Fragment
 	15, // 7: blindfs.ResolveFragmentsResponse.resolutions:type_name -> blindfs.ResolveFragmentsResponse.Resolution
-	3,  // 8: blindfs.WatchFeedsResponse.Result.page:type_name -> blindfs.ReadChangesResponse
-	16, // 9: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
-	17, // 10: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 8: blindfs.GetGroupDigestResponse.further:type_name -> blindfs.GetGroupDigestResponse
+	3,  // 9: blindfs.WatchFeedsResponse.Result.page:type_name -> blindfs.ReadChangesResponse
+	16, // 10: blindfs.ResolveFragmentsRequest.Fragment.range:type_name -> blindfs.FragmentRange
+	17, // 11: blindfs.ResolveFragmentsRequest.Fragment.operation:type_name -> blindfs.OperationID
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_reference_proto_init() }

@@ -22,6 +22,9 @@ const (
 	maxResolveFragments = 4096
 	// resolveChunkSize is the number of fragments that are resolved while commits wait.
 	resolveChunkSize = 16
+	// A GetGroupDigest request gets no further group's digest after maxDigestDuration, or beyond maxFurtherDigests.
+	maxDigestDuration = 250 * time.Millisecond
+	maxFurtherDigests = 128
 )
 
 func (s *Server) handleReadChanges(ctx context.Context, _ rpc.Peer, request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, error) {
@@ -59,7 +62,22 @@ func (s *Server) handleGetGroupDigest(ctx context.Context, _ rpc.Peer, request *
 	if err != nil {
 		return nil, err
 	}
-	return target.feedCache.GetGroupDigest(target.group.ReadLocal, request)
+	deadline := time.Now().Add(maxDigestDuration)
+	response, err := target.feedCache.GetGroupDigest(target.group.ReadLocal, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range request.FurtherGroups[:min(len(request.FurtherGroups), maxFurtherDigests)] {
+		if time.Now().After(deadline) {
+			break
+		}
+		further, err := target.feedCache.GetGroupDigest(target.group.ReadLocal, &wire.GetGroupDigestRequest{Group: group, Cursor: request.Cursor})
+		if err != nil {
+			return nil, err
+		}
+		response.Further = append(response.Further, further)
+	}
+	return response, nil
 }
 
 func (s *Server) handleResolveFragments(ctx context.Context, _ rpc.Peer, request *wire.ResolveFragmentsRequest) (*wire.ResolveFragmentsResponse, error) {

@@ -89,11 +89,11 @@ func (queue *deletionQueue) visitChanges(visit func(*fragment.Change)) {
 	}
 }
 
-// listGroup returns the blocks of a group that the queue will delete whether or not they are confirmed.
-func (queue *deletionQueue) listGroup(group uint32) map[fragment.Key]fragment.Bitmap {
+// listGroups returns the blocks of groups, which is sorted, that the queue will delete whether or not they are confirmed.
+func (queue *deletionQueue) listGroups(groups []uint32) map[fragment.Key]fragment.Bitmap {
 	queued := map[fragment.Key]fragment.Bitmap{}
 	queue.visitChanges(func(change *fragment.Change) {
-		if change.Key.Group == group && !change.IsConditional {
+		if containsGroup(groups, change.Key.Group) && !change.IsConditional {
 			queued[change.Key] = queued[change.Key].Or(change.Blocks)
 		}
 	})

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
@@ -39,6 +41,8 @@ type groupState struct {
 	running      bool
 	dueTime      time.Time
 	failureCount int
+	// hasDifferentDigest is set from a comparison of digests until the end of the listing that it causes.
+	hasDifferentDigest bool
 }
 
 // pass is one reconciliation of a group.
@@ -60,6 +64,9 @@ type passOutcome struct {
 func (state *groupState) isReconciled() bool {
 	return state.coveredGapCount == state.gapCount
 }
+
+// needsListing is true during a move, because only listings report the shards' fences.
+func (state *groupState) needsListing() bool { return state.moving || state.hasDifferentDigest }
 
 // applyAssignment adds and removes groups. Since a new map can mean that a peer has returned, it also
 // ends the backoff of those that failed.
@@ -115,23 +122,42 @@ func (table *groupTable) takeLeavingGroups() (groups []uint32) {
 	return groups
 }
 
-// startPass claims the group that has been due the longest.
-func (table *groupTable) startPass() (next pass, found bool) {
+// startPasses claims the group that has been due the longest. Unless that needs a listing, it claims up to maxCount such
+// groups, and returns them in ascending order.
+func (table *groupTable) startPasses(maxCount int) (passes []pass, needsListing bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	now := time.Now()
 	for group, state := range table.states {
-		if !state.running && !state.dueTime.After(now) && (!found || state.dueTime.Before(next.state.dueTime)) {
-			next, found = pass{group: group, state: state, gapCount: state.gapCount}, true
+		if !state.running && !state.dueTime.After(now) {
+			passes = append(passes, pass{group: group, state: state, gapCount: state.gapCount})
 		}
 	}
-	if found {
-		next.state.running = true
-		if next.state.moving {
-			next.fenceEpoch = next.state.epoch
-		}
+	if len(passes) == 0 {
+		return nil, false
 	}
-	return next, found
+	oldest := slices.MinFunc(passes, func(a, b pass) int { return a.state.dueTime.Compare(b.state.dueTime) })
+	if oldest.state.needsListing() {
+		if oldest.state.running = true; oldest.state.moving {
+			oldest.fenceEpoch = oldest.state.epoch
+		}
+		return []pass{oldest}, true
+	}
+	passes = slices.DeleteFunc(passes, func(due pass) bool { return due.state.needsListing() })
+	slices.SortFunc(passes, func(a, b pass) int { return a.state.dueTime.Compare(b.state.dueTime) })
+	passes = passes[:min(len(passes), maxCount)]
+	for _, claimed := range passes {
+		claimed.state.running = true
+	}
+	slices.SortFunc(passes, func(a, b pass) int { return cmp.Compare(a.group, b.group) })
+	return passes, false
+}
+
+// requireListing ends a pass whose digests have differed, and leaves its group due.
+func (table *groupTable) requireListing(finished pass) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	finished.state.running, finished.state.hasDifferentDigest = false, true
 }
 
 // finishPass records the outcome of a pass, unless it ended with err, and schedules the next.
@@ -139,7 +165,7 @@ func (table *groupTable) finishPass(finished pass, outcome passOutcome, err erro
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	state := finished.state
-	state.running = false
+	state.running, state.hasDifferentDigest = false, false
 	if err == nil {
 		state.coveredGapCount, state.outcome = finished.gapCount, outcome
 	}

@@ -19,12 +19,18 @@ func (s *Server) reconcileDueGroups(ctx context.Context) error {
 		return err
 	}
 	for {
-		next, found := s.groups.startPass()
-		if !found {
+		passes, needsListing := s.groups.startPasses(s.assignment.Load().getDigestBatchSize())
+		if len(passes) == 0 {
 			return nil
 		}
-		outcome, err := s.reconcileGroup(ctx, next)
-		s.groups.finishPass(next, outcome, err)
+		var err error
+		if needsListing {
+			var outcome passOutcome
+			outcome, err = s.reconcileGroup(ctx, passes[0])
+			s.groups.finishPass(passes[0], outcome, err)
+		} else {
+			err = s.compareDigests(ctx, passes)
+		}
 		if err != nil {
 			return err
 		}
@@ -47,14 +53,9 @@ func (s *Server) cleanLeavingGroups(ctx context.Context) error {
 	return nil
 }
 
-// reconcileGroup makes the store equal to what the maps reference in a group. The feeds cover whatever
-// changes meanwhile. A move needs the listings, because only they report the shards' fences.
+// reconcileGroup makes the store equal to what the maps reference in a group, by listing both. The feeds cover whatever
+// changes meanwhile.
 func (s *Server) reconcileGroup(ctx context.Context, current pass) (passOutcome, error) {
-	if current.fenceEpoch == 0 {
-		if isEqual, err := s.matchDigest(ctx, current.group); isEqual || err != nil {
-			return passOutcome{}, err
-		}
-	}
 	assigned := s.assignment.Load()
 	if current.fenceEpoch != 0 { // A move must copy the blocks of every shard.
 		if err := s.checkShardsOpen(ctx, assigned); err != nil {

@@ -48,12 +48,12 @@ func (queue *missingQueue) peek(dueTime time.Time, limit int) (sets []blockSet) 
 	return sets
 }
 
-// listGroup returns the entries of a group.
-func (queue *missingQueue) listGroup(group uint32) (sets []blockSet) {
+// listGroups returns the entries of groups, which is sorted.
+func (queue *missingQueue) listGroups(groups []uint32) (sets []blockSet) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, entry := range queue.entries {
-		if entry.key.Group == group {
+		if containsGroup(groups, entry.key.Group) {
 			sets = append(sets, entry.blockSet)
 		}
 	}
