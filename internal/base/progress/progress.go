@@ -80,7 +80,8 @@ func (t *Timer) Advance(progressTime time.Time) {
 	}
 }
 
-// ExtendToNow excludes the time since the last progress from the timeout, for a call that has not been driven meanwhile. It is no progress.
+// ExtendToNow excludes the time since the last progress from the timeout, for a call that has not been driven meanwhile or
+// has waited behind another. It is no progress.
 func (t *Timer) ExtendToNow() { t.extension.Store(int64(time.Since(t.GetState().ProgressTime))) }
 
 // Restart moves the start time to the last progress, for a call that has waited before the request that it sends next.

@@ -16,6 +16,9 @@ import (
 // interactive call does not wait for all of a bulk copy.
 const maxSmallTransferSize = 64 << 10
 
+// maxReorderingDelay is the time within which transfers can reach a server in another order than they began.
+const maxReorderingDelay = time.Second
+
 // Direction is the way in which a transfer's blocks travel.
 type Direction int
 
@@ -202,9 +205,24 @@ func (w *window) endTransfer(t *ActiveTransfer, isDelivered bool) {
 	var deliveredSize int64
 	if isDelivered {
 		deliveredSize = t.size
+		w.extendLaterTransfersLocked(t)
 	}
 	w.rate.EndTransfer(time.Now(), w.link, t.measured, deliveredSize, t.timer.GetState().ProgressTime)
 	w.admitWaitingLocked()
+}
+
+// extendLaterTransfersLocked restarts the timeouts of the large transfers that may have waited behind delivered at a slow
+// disk. Those that began before it get no extension, so other traffic cannot keep a transfer to a hung server alive.
+func (w *window) extendLaterTransfersLocked(delivered *ActiveTransfer) {
+	startTime := delivered.measured.StartTime
+	if delivered.size <= maxSmallTransferSize || time.Since(startTime) <= maxReorderingDelay {
+		return
+	}
+	for _, t := range w.active {
+		if t.class == delivered.class && startTime.Sub(t.measured.StartTime) <= maxReorderingDelay {
+			t.timer.ExtendToNow()
+		}
+	}
 }
 
 // handleActivity follows each tick in which a connection has received bytes.

@@ -2,12 +2,15 @@ package rpc
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
@@ -47,4 +50,34 @@ func TestTryBeginTransferNeedsRoomInTheWindow(t *testing.T) {
 	require.Nil(t, pool.TryBeginTransfer(t.Context(), fragment, time.Hour))
 	first.Discard()
 	require.NotNil(t, pool.TryBeginTransfer(t.Context(), fragment, time.Hour))
+}
+
+// A slow disk delivers one transfer per interval. The last of the first batch is never delivered.
+func TestTimeoutOfLargeTransferExcludesItsWaitBehindEarlierOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout, interval, deliveredCount = 30 * time.Second, 20 * time.Second, 3
+		pool := NewPool(nil)
+		defer pool.Close()
+		runTransfer := func(duration time.Duration) error {
+			return pool.RunTransfer(t.Context(), Transfer{Direction: Upload, BlockCount: format.FragmentBlocks}, timeout, func(ctx context.Context) error {
+				return periodic.Sleep(ctx, duration)
+			})
+		}
+		require.NoError(t, runTransfer(0)) // The first transfer resets the window.
+		pool.windows[Upload].rate.WindowSize = 1 << 30
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		for index := range time.Duration(deliveredCount) {
+			transfers.Go(func() { assert.NoError(t, runTransfer((index+1)*interval)) })
+		}
+		transfers.Go(func() {
+			for range 10 {
+				time.Sleep(interval / 2)
+				assert.NoError(t, runTransfer(interval/2))
+			}
+		})
+		start := time.Now()
+		require.ErrorIs(t, runTransfer(time.Hour), context.DeadlineExceeded)
+		require.Equal(t, deliveredCount*interval+timeout, time.Since(start))
+	})
 }

@@ -62,7 +62,12 @@ func TestRepeatedLargePutsTakeNoTurnsOfTheirSession(t *testing.T) {
 			repeated, other := c.newPut(file, 2*index*largeBlockCount, largeBlockCount), c.newPut(file, (2*index+1)*largeBlockCount, largeBlockCount)
 			other.Operation.Session = otherSession
 			for range 3 {
-				puts.Go(func() { assert.NoError(c, c.sendPut(repeated, "s0")) })
+				puts.Go(func() {
+					assert.NoError(c, c.sendPut(repeated, "s0"))
+					storedTime := time.Now()
+					assert.NoError(c, c.sendPut(repeated, "s0"))
+					assert.Less(c, time.Since(storedTime), 100*time.Millisecond, "a put of stored blocks does not wait")
+				})
 			}
 			otherPuts.Go(func() { assert.NoError(c, c.sendPut(other, "s0")) })
 			time.Sleep(time.Millisecond)

@@ -27,9 +27,34 @@ func TestRestartOnOldDiskReplaysFeedsAndListsNoGroup(t *testing.T) {
 		c.startServer("s0", oldDisk)
 		w.writeFor(2 * time.Second)
 		w.requireConvergence()
-		emptyGroupCount := testGroupCount - len(c.servers["s0"].store.GetGroupStats())
-		require.EqualValues(c, emptyGroupCount, c.servers["s0"].GetListedGroupCount())
-		require.Less(c, emptyGroupCount, 2)
+		require.Zero(c, c.servers["s0"].GetListedGroupCount())
+	})
+}
+
+func (c *testCluster) countMetaRequests(method string) (requestCount uint64) {
+	for _, stats := range mustCall(c, format.ClusterGroup, wire.GetMetaStats, &wire.Empty{}).Methods {
+		if stats.Name == method {
+			for _, count := range stats.LatencyCounts {
+				requestCount += count
+			}
+		}
+	}
+	return requestCount
+}
+
+func TestRestartComparesAllGroupsInOneRequestPerShard(t *testing.T) {
+	runCluster(t, 3, disableEviction, func(c *testCluster) {
+		w := c.newWorkload(1)
+		w.writeFor(time.Second)
+		time.Sleep(3 * cursorSaveInterval)
+		oldDisk := c.crashServer("s0")
+		digestCount, pollCount := c.countMetaRequests("GetGroupDigest"), c.countMetaRequests("ReadChanges")
+		c.startServer("s0", oldDisk)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(c, testShardCount, c.countMetaRequests("GetGroupDigest")-digestCount)
+		require.Less(c, c.countMetaRequests("ReadChanges")-pollCount, uint64(testGroupCount))
+		require.Zero(c, c.servers["s0"].GetListedGroupCount())
+		w.requireConvergence()
 	})
 }
 

@@ -38,39 +38,36 @@ type bulkPutID struct {
 	useReserve bool
 }
 
-// waitingBulkPuts merges the repetitions of a put that waits at the gate. Each would otherwise take a turn of its session
+// pendingBulkPuts merges the repetitions of a large put until it ends. Each would otherwise take a turn of its session
 // without writing anything, and so cause further repetitions.
-type waitingBulkPuts struct {
+type pendingBulkPuts struct {
 	mutex     failstop.Mutex
 	callbacks map[bulkPutID][]func(error)
 }
 
 // addCallback reports whether done is the first callback of id.
-func (w *waitingBulkPuts) addCallback(id bulkPutID, done func(error)) (isFirst bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.callbacks == nil {
-		w.callbacks = map[bulkPutID][]func(error){}
+func (p *pendingBulkPuts) addCallback(id bulkPutID, done func(error)) (isFirst bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.callbacks == nil {
+		p.callbacks = map[bulkPutID][]func(error){}
 	}
-	w.callbacks[id] = append(w.callbacks[id], done)
-	return len(w.callbacks[id]) == 1
+	p.callbacks[id] = append(p.callbacks[id], done)
+	return len(p.callbacks[id]) == 1
 }
 
-// takeCallbacks returns a function that calls all callbacks of id.
-func (w *waitingBulkPuts) takeCallbacks(id bulkPutID) func(error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	callbacks := w.callbacks[id]
-	delete(w.callbacks, id)
-	return func(err error) {
-		for _, done := range callbacks {
-			done(err)
-		}
+func (p *pendingBulkPuts) runCallbacks(id bulkPutID, err error) {
+	p.mutex.Lock()
+	callbacks := p.callbacks[id]
+	delete(p.callbacks, id)
+	p.mutex.Unlock()
+	for _, done := range callbacks {
+		done(err)
 	}
 }
 
 // awaitBulkTurn returns the callback that replaces done. It returns nil if it has failed the put, or merged it with a
-// waiting one. Volumes take turns, and so do the sessions of each. Repairs count as one session and are never refused.
+// pending one. Volumes take turns, and so do the sessions of each. Repairs count as one session and are never refused.
 func (s *Store) awaitBulkTurn(r Range, operation Operation, useReserve bool, done func(error)) func(error) {
 	if r.BlockCount <= maxSmallPutBlocks {
 		return done
@@ -79,18 +76,22 @@ func (s *Store) awaitBulkTurn(r Range, operation Operation, useReserve bool, don
 	if !s.bulkPuts.addCallback(id, done) {
 		return nil
 	}
+	finish := func(err error) { s.bulkPuts.runCallbacks(id, err) }
+	if info, err := s.GetInfo(r.Key()); err == nil && r.Blocks().AndNot(info.Live).IsEmpty() {
+		return finish // The put writes nothing.
+	}
 	request := admission.Request{Cost: int64(r.BlockCount) * format.SealedBlockSize, Flow: [2]any{r.Volume, operation.Session}}
 	if operation.Session != 0 {
 		request.MaxBacklog = maxBulkBacklog
 	}
 	// The admitted puts end with the log, and so does this wait.
 	permit, err := s.bulkGate.Acquire(context.Background(), request)
-	if done = s.bulkPuts.takeCallbacks(id); err != nil {
-		done(errcode.New(errcode.Overloaded, "a large put of session %d has waited for the disk for over %v", operation.Session, maxBulkBacklog))
+	if err != nil {
+		finish(errcode.New(errcode.Overloaded, "a large put of session %d has waited for the disk for over %v", operation.Session, maxBulkBacklog))
 		return nil
 	}
 	return func(err error) {
 		permit.Release(err)
-		done(err)
+		finish(err)
 	}
 }

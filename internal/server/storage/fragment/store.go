@@ -94,7 +94,7 @@ type Store struct {
 	hashSeed maphash.Seed
 	stalls   stallDetector
 	bulkGate *admission.Gate
-	bulkPuts waitingBulkPuts
+	bulkPuts pendingBulkPuts
 
 	checkpointLock, reclaimLock                                  semaphore
 	checkpointNeeded, reclaimNeeded, refreshNeeded, filterNeeded signal
