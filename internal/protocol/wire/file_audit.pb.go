@@ -202,9 +202,11 @@ type FileAuditDevice struct {
 	EvictedCount  uint64 `protobuf:"varint,5,opt,name=evicted_count,json=evictedCount,proto3" json:"evicted_count,omitempty"`
 	EvictedTimeNs int64  `protobuf:"varint,6,opt,name=evicted_time_ns,json=evictedTimeNs,proto3" json:"evicted_time_ns,omitempty"`
 	// A lower bound of the keys of its records.
-	FirstKey      []byte `protobuf:"bytes,7,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstKey []byte `protobuf:"bytes,7,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	// Only in a command, from feature level 4 on: the device's eviction leaves room for some further records.
+	EvictsInBatches bool `protobuf:"varint,150,opt,name=evicts_in_batches,json=evictsInBatches,proto3" json:"evicts_in_batches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileAuditDevice) Reset() {
@@ -284,6 +286,13 @@ func (x *FileAuditDevice) GetFirstKey() []byte {
 		return x.FirstKey
 	}
 	return nil
+}
+
+func (x *FileAuditDevice) GetEvictsInBatches() bool {
+	if x != nil {
+		return x.EvictsInBatches
+	}
+	return false
 }
 
 type FileAuditBatch struct {
@@ -722,7 +731,7 @@ const file_file_audit_proto_rawDesc = "" +
 	"\bPREFETCH\x10\n" +
 	"\x12\n" +
 	"\n" +
-	"\x06MIRROR\x10\v\"\xfe\x01\n" +
+	"\x06MIRROR\x10\v\"\xab\x02\n" +
 	"\x0fFileAuditDevice\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1f\n" +
 	"\vmember_name\x18\x02 \x01(\tR\n" +
@@ -732,7 +741,8 @@ const file_file_audit_proto_rawDesc = "" +
 	"\frecord_count\x18\x04 \x01(\x04R\vrecordCount\x12#\n" +
 	"\revicted_count\x18\x05 \x01(\x04R\fevictedCount\x12&\n" +
 	"\x0fevicted_time_ns\x18\x06 \x01(\x03R\revictedTimeNs\x12\x1b\n" +
-	"\tfirst_key\x18\a \x01(\fR\bfirstKey\"\x8e\x01\n" +
+	"\tfirst_key\x18\a \x01(\fR\bfirstKey\x12+\n" +
+	"\x11evicts_in_batches\x18\x96\x01 \x01(\bR\x0fevictsInBatches\"\x8e\x01\n" +
 	"\x0eFileAuditBatch\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x120\n" +
 	"\x06device\x18\x02 \x01(\v2\x18.blindfs.FileAuditDeviceR\x06device\x122\n" +

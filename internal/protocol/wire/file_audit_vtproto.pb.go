@@ -119,6 +119,18 @@ func (m *FileAuditDevice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EvictsInBatches {
+		i--
+		if m.EvictsInBatches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.FirstKey) > 0 {
 		i -= len(m.FirstKey)
 		copy(dAtA[i:], m.FirstKey)
@@ -599,6 +611,9 @@ func (m *FileAuditDevice) SizeVT() (n int) {
 	l = len(m.FirstKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EvictsInBatches {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1184,6 +1199,26 @@ func (m *FileAuditDevice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FirstKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictsInBatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EvictsInBatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,8 @@ const (
 	Retention = 90 * 24 * time.Hour
 	// MaxDeviceRecords limits the records of one device in one volume.
 	MaxDeviceRecords = 1 << 20
+	// evictionMargin is how far an eviction goes below that limit. Those records share one scan (journal/creation-cost.md).
+	evictionMargin = 64
 
 	deviceKeySize    = 1 + 8 + 16
 	maxRecordKeySize = deviceKeySize + 4 + 4 + format.IDSize + 1 + binary.MaxVarintLen64 + format.IDSize
@@ -55,12 +57,25 @@ type Writer struct {
 	device    *wire.FileAuditDevice
 	// maxRecordCount is MaxDeviceRecords, except in tests.
 	maxRecordCount uint64
+	// margin is evictionMargin, or 0 below feature level 4.
+	margin uint64
+	// lateRecords are the new records that precede evicted ones. Flush evicts them, so they do not lower device.FirstKey, from which
+	// the next scan would step over every deleted key.
+	lateRecords []storedRecord
+}
+
+type storedRecord struct {
+	key    []byte
+	record *wire.FileAuditRecord
 }
 
 // NewWriter takes the principal of author, and those of its names that are known.
 func NewWriter(tx kv.Writer, volume uint64, author *wire.FileAuditDevice) *Writer {
 	hash := sha256.Sum256([]byte(author.GetPrincipal()))
 	w := openWriter(tx, encodeVolumeKey(prefixDevice, volume, hash[:16]))
+	if author.GetEvictsInBatches() {
+		w.margin = evictionMargin
+	}
 	w.device.Principal = author.GetPrincipal()
 	w.device.MemberName, w.device.DeviceName = cmp.Or(author.GetMemberName(), w.device.MemberName), cmp.Or(author.GetDeviceName(), w.device.DeviceName)
 	return w
@@ -108,9 +123,13 @@ func (w *Writer) addRecord(record *wire.FileAuditRecord, serviceTime time.Durati
 	if isNewFile || w.tx.Get(key) == nil {
 		w.tx.Set(key, wire.MustMarshal(record))
 		w.updateName(record.File, func(name *wire.FileAuditName) { name.ReferenceCount++ })
-		if w.device.RecordCount++; w.device.RecordCount == 1 || bytes.Compare(key, w.device.FirstKey) < 0 {
+		isFirst := w.device.RecordCount == 0 || bytes.Compare(key, w.device.FirstKey) < 0
+		if isFirst && w.margin > 0 && w.device.EvictedCount > 0 && w.device.RecordCount+w.margin >= w.maxRecordCount {
+			w.lateRecords = append(w.lateRecords, storedRecord{key, record})
+		} else if isFirst {
 			w.device.FirstKey = key
 		}
+		w.device.RecordCount++
 	}
 	if record.Action == wire.FileAuditRecord_REMOVE {
 		var previousParent []byte
@@ -147,31 +166,42 @@ func (w *Writer) releaseName(file []byte) {
 
 // eraseRecords erases up to limit of the oldest records whose keys precede end, and returns the latest of their times.
 func (w *Writer) eraseRecords(end []byte, limit int) (erasedCount int, timeNs int64) {
-	var keys [][]byte
-	var records []*wire.FileAuditRecord
+	var records []storedRecord
 	if w.device.RecordCount == 0 || limit == 0 || bytes.Compare(w.device.FirstKey, end) >= 0 {
 		return 0, 0
 	}
 	w.tx.Scan(w.device.FirstKey, end, func(key, value []byte) bool {
-		keys, records = append(keys, key), append(records, wire.DecodeStored[wire.FileAuditRecord](value))
-		return len(keys) < limit
+		records = append(records, storedRecord{key, wire.DecodeStored[wire.FileAuditRecord](value)})
+		return len(records) < limit
 	})
-	for index, key := range keys {
-		w.tx.Delete(key)
-		w.releaseName(records[index].File)
-		w.device.FirstKey, timeNs = key, max(timeNs, records[index].TimeNs)
+	for _, stored := range records {
+		w.eraseRecord(stored)
+		w.device.FirstKey, timeNs = stored.key, max(timeNs, stored.record.TimeNs)
 	}
-	if w.device.RecordCount -= min(w.device.RecordCount, uint64(len(keys))); len(keys) < limit {
+	if len(records) < limit {
 		w.device.FirstKey = end
 	}
-	return len(keys), timeNs
+	return len(records), timeNs
+}
+
+func (w *Writer) eraseRecord(stored storedRecord) {
+	w.tx.Delete(stored.key)
+	w.releaseName(stored.record.File)
+	w.device.RecordCount = max(w.device.RecordCount, 1) - 1
+}
+
+func (w *Writer) countEvictions(count int, timeNs int64) {
+	w.device.EvictedCount, w.device.EvictedTimeNs = w.device.EvictedCount+uint64(count), max(w.device.EvictedTimeNs, timeNs)
 }
 
 // Flush evicts the device's oldest records beyond its limit, and stores its header.
 func (w *Writer) Flush() {
-	if device := w.device; device.RecordCount > w.maxRecordCount {
-		erasedCount, timeNs := w.eraseRecords(kv.GetPrefixEnd(replacePrefix(prefixRecord, w.deviceKey)), int(device.RecordCount-w.maxRecordCount))
-		device.EvictedCount, device.EvictedTimeNs = device.EvictedCount+uint64(erasedCount), max(device.EvictedTimeNs, timeNs)
+	for _, late := range w.lateRecords {
+		w.eraseRecord(late)
+		w.countEvictions(1, late.record.TimeNs)
+	}
+	if count := w.device.RecordCount; count > w.maxRecordCount {
+		w.countEvictions(w.eraseRecords(kv.GetPrefixEnd(replacePrefix(prefixRecord, w.deviceKey)), int(count-w.maxRecordCount+w.margin)))
 	}
 	if w.device.RecordCount > 0 {
 		w.tx.Set(w.deviceKey, wire.MustMarshal(w.device))
@@ -226,6 +256,17 @@ func ApplyRecords(tx kv.Writer, request *wire.RecordFileAuditRequest, hasInode I
 	}
 	return nil
 }
+
+// PrefetchRecords reads what ApplyRecords will. reader is that of kv.Store.Prefetch.
+func PrefetchRecords(reader kv.Reader, request *wire.RecordFileAuditRequest, hasInode InodeFinder) {
+	_ = ApplyRecords(discardingWriter{reader}, request, hasInode)
+}
+
+// discardingWriter is a kv.Writer without effect.
+type discardingWriter struct{ kv.Reader }
+
+func (discardingWriter) Set(_, _ []byte) {}
+func (discardingWriter) Delete([]byte)   {}
 
 func encodeHourKey(deviceKey []byte, serviceHour uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(append(make([]byte, 0, maxRecordKeySize), prefixRecord), deviceKey[1:]...), serviceHour)

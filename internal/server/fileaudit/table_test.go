@@ -1,7 +1,10 @@
 package fileaudit
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,11 +18,15 @@ import (
 
 const testVolume = 7
 
-func runInTransaction(t *testing.T, test func(tx kv.Writer)) {
+func openTestStore(t *testing.T) *kv.Store {
 	db, err := kv.Open(vfs.NewMem(), "db", kv.Options{MemoryBytes: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	require.NoError(t, db.Store(1).Update(1, 1, test))
+	return db.Store(1)
+}
+
+func runInTransaction(t *testing.T, test func(tx kv.Writer)) {
+	require.NoError(t, openTestStore(t).Update(1, 1, test))
 }
 
 func newFileID(number int) []byte {
@@ -76,6 +83,62 @@ func TestDeviceEvictsOnlyItsOwnRecordsAndNoNameInUse(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, response.Names, 2, "the names of the file that was read and of its directory")
 	})
+}
+
+// scanRecorder records the lower bound of each Scan.
+type scanRecorder struct {
+	kv.Writer
+	lowerBounds [][]byte
+}
+
+func (r *scanRecorder) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	r.lowerBounds = append(r.lowerBounds, lower)
+	r.Writer.Scan(lower, upper, visit)
+}
+
+func countKeys(reader kv.Reader, prefix byte) (count int) {
+	reader.Scan([]byte{prefix}, []byte{prefix + 1}, func(_, _ []byte) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+func TestEvictionsShareScansAndNeverRescanDeletedKeys(t *testing.T) {
+	runInTransaction(t, func(tx kv.Writer) {
+		const limit, addedCount = 1000, 3000
+		recorder := &scanRecorder{Writer: tx}
+		for index, file := range rand.New(rand.NewPCG(1, 2)).Perm(addedCount) {
+			w := NewWriter(recorder, testVolume, &wire.FileAuditDevice{Principal: "importer", EvictsInBatches: true})
+			w.maxRecordCount = limit
+			w.AddRecord(&wire.FileAuditRecord{File: newFileID(file), Action: wire.FileAuditRecord_CREATE}, time.Duration(index/2000)*time.Hour)
+			w.Flush()
+			require.LessOrEqual(t, w.device.RecordCount, uint64(limit))
+			require.GreaterOrEqual(t, int(w.device.RecordCount), min(index+1, limit-evictionMargin))
+		}
+		require.LessOrEqual(t, len(recorder.lowerBounds), (addedCount-limit)/evictionMargin+1)
+		require.True(t, slices.IsSortedFunc(recorder.lowerBounds, bytes.Compare), "the lower bounds of the scans ascend")
+
+		device, recordCount := readMember(t, tx, "")
+		require.EqualValues(t, recordCount, device.RecordCount)
+		require.EqualValues(t, addedCount-recordCount, device.EvictedCount)
+		require.Equal(t, recordCount, countKeys(tx, prefixName))
+		command, _ := FindExpired(tx, nil, Retention+2*time.Hour)
+		require.NoError(t, ApplyExpiry(tx, command))
+		require.Zero(t, countKeys(tx, prefixRecord)+countKeys(tx, prefixName)+countKeys(tx, prefixDevice), "keys after the expiry")
+	})
+}
+
+func TestPrefetchedRecordsReadNothingFromDisk(t *testing.T) {
+	store := openTestStore(t)
+	request := &wire.RecordFileAuditRequest{Batches: []*wire.FileAuditBatch{{Volume: testVolume, Device: &wire.FileAuditDevice{Principal: "reader"}, Records: newReads(1, 20)}}}
+	hasInode := func(reader kv.Reader, _, _ uint64, file format.FileID) bool { return reader.Get(file[:]) == nil }
+	store.Prefetch(func(reader kv.Reader) { PrefetchRecords(reader, request, hasInode) })
+	require.NoError(t, store.Update(1, 1, func(tx kv.Writer) {
+		require.NoError(t, ApplyRecords(tx, request, hasInode))
+		require.Equal(t, 20, countKeys(tx, prefixRecord))
+	}))
+	require.Zero(t, store.GetMissCount())
 }
 
 func TestExpiryLeavesNoKey(t *testing.T) {

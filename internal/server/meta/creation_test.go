@@ -58,7 +58,7 @@ func (l *creationLoad) encodeCreation(inodeType wire.Inode_Type, sessionID uint6
 	}
 	return append([]byte{byte(firstNamespaceKind)}, wire.MustMarshal(&wire.NamespaceCommand{
 		Command: &wire.NamespaceCommand_Change{Change: request}, HasTrash: true, AuditsEveryEntry: true,
-		Author: &wire.FileAuditDevice{Principal: strings.Repeat("d", 64), MemberName: "member", DeviceName: "device"},
+		Author: &wire.FileAuditDevice{Principal: strings.Repeat("d", 64), MemberName: "member", DeviceName: "device", EvictsInBatches: true},
 	})...), entry
 }
 

@@ -55,6 +55,7 @@ func (s *Server) handleRecordFileAudit(ctx context.Context, caller rpc.Peer, req
 	if err := target.group.CheckSpace(); err != nil { // The sender keeps the records.
 		return nil, err
 	}
+	evictsInBatches := s.features.HasLevel(format.FeatureLevel4)
 	err = s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
 		request.ServiceTimeNs = int64(cluster.GetServiceTime(reader))
 		for _, batch := range request.Batches {
@@ -62,10 +63,13 @@ func (s *Server) handleRecordFileAudit(ctx context.Context, caller rpc.Peer, req
 				return errcode.New(errcode.InvalidArgument, "volume %016x is not in shard %d", batch.Volume, target.Index)
 			}
 			batch.Device = cluster.DescribeDevice(reader, batch.Volume, batch.Device.Principal)
+			batch.Device.EvictsInBatches = evictsInBatches
 		}
 		return nil
 	})
 	if err == nil {
+		// Each record can need three reads of the disk, for which the shard's other commands would wait.
+		target.group.Prefetch(func(reader kv.Reader) { fileaudit.PrefetchRecords(reader, request, hasInode) })
 		_, err = proposeCommand[wire.Empty](ctx, target, kindRecordFileAudit, request)
 	}
 	return &wire.Empty{}, err

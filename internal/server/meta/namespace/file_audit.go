@@ -21,6 +21,7 @@ func (s *service) prepareFileAudit(caller rpc.Peer, command *wire.NamespaceComma
 	// The access gate admits no request while this replica of the cluster group is more than seconds behind.
 	return s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
 		command.Author, command.ServiceTimeNs = cluster.DescribeDevice(reader, command.GetChange().Volume, caller.Name), int64(cluster.GetServiceTime(reader))
+		command.Author.EvictsInBatches = command.AuditsEveryEntry
 		return nil
 	})
 }
