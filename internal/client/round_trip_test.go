@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -115,5 +118,36 @@ func TestUploadLimitRisesOnlyOnAFastLink(t *testing.T) {
 		}
 		require.Equal(t, 1+1, countRoundTripsAfterPut(0))
 		require.Equal(t, 4+1, countRoundTripsAfterPut(fragmentSize))
+	})
+}
+
+// The second append is sealed for the first one's client while that commits, so it adds only a put and a commit.
+func TestRoundTripsOfTwoConcurrentAppends(t *testing.T) {
+	const roundTrip = 4 * time.Millisecond
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, creator := t.Context(), cluster.OpenVolume("creator")
+		file := clienttest.CreateFile(t, creator, nil)
+		first, second := cluster.OpenVolume("first"), cluster.OpenVolume("second")
+		appendRecord := func(volume *client.Volume, record string) {
+			_, err := volume.Append(ctx, file, []byte(record))
+			assert.NoError(t, err)
+		}
+		for range 2 { // Opens the sessions and the connections, and shows each client the other.
+			appendRecord(first, "a")
+			appendRecord(second, "b")
+		}
+		time.Sleep(10 * time.Second)
+		for _, host := range []string{"first", "second"} {
+			cluster.Net.SetHostFaults(host, simnet.Faults{MinDelay: roundTrip / 2, MaxDelay: roundTrip / 2})
+		}
+		start := time.Now()
+		var appending sync.WaitGroup
+		appending.Go(func() { appendRecord(first, "c") })
+		time.Sleep(roundTrip / 4)
+		appendRecord(second, "d")
+		// The first append takes a submission, a get, a put and a commit.
+		require.Equal(t, (4+2)*roundTrip, time.Since(start).Round(roundTrip))
+		appending.Wait()
+		require.Equal(t, "ababcd", string(clienttest.ReadFile(t, creator, file)))
 	})
 }

@@ -53,6 +53,9 @@ func (q *queue) updateUnsealed() {
 		q.retireCombiner()
 		q.electSuccessor()
 	}
+	if q.shouldStartTermEarly() {
+		q.endCandidacy(true)
+	}
 	switch c := q.combiner; {
 	case len(q.unsealed) == 0 || q.candidate != nil:
 	case c == nil:

@@ -32,8 +32,8 @@ const (
 	maxBatchOperations  = 2048
 )
 
-// combiner is the client that the queued operations are sealed for. Its term starts once it has committed
-// its own operation as the candidate, and continues with one lease per batch.
+// combiner is the client that the queued operations are sealed for. Its term starts with the commit
+// of its own operation as the candidate, and continues with one lease per batch.
 type combiner struct {
 	id, session uint64
 	roundTrip   time.Duration
@@ -89,13 +89,25 @@ func (q *queue) promoteUnsealed(successor *entry) {
 	}
 }
 
-// endCandidacy starts the term of a candidate that has committed, unless it is the only writer.
-func (q *queue) endCandidacy(hasCommitted bool) {
+// shouldStartTermEarly reports whether one operation waits for the candidate's own commit. Its client can seal a copy
+// meanwhile, so that the reply to that commit carries it. A longer queue waits for the commit, because a failure would waste many copies.
+func (q *queue) shouldStartTermEarly() bool {
+	return q.combiner == nil && q.candidate != nil && q.lease != nil && q.lease.owner == q.candidate && !q.isLeaseOverdue &&
+		len(q.entries) == 2 && len(q.unsealed) == 1
+}
+
+// isTermProvisional reports whether the combiner has yet to commit its own operation. The term ends if that fails.
+func (q *queue) isTermProvisional() bool {
+	return q.lease != nil && q.lease.owner != nil && q.hasCombiner(q.lease.combinerID)
+}
+
+// endCandidacy starts the term of an elected candidate, unless it is the only writer.
+func (q *queue) endCandidacy(isElected bool) {
 	candidate := q.candidate
 	if q.candidate, q.isCandidateDeferred = nil, false; q.combiner != nil {
 		q.preemptedAt = time.Now()
 	}
-	if !hasCommitted || q.combiner == nil && len(q.entries) == 1 {
+	if !isElected || q.combiner == nil && len(q.entries) == 1 {
 		return
 	}
 	q.retireCombiner()

@@ -58,3 +58,35 @@ func TestBatchLimitHasOneStableValue(t *testing.T) {
 		}
 	}
 }
+
+func TestTermStartsBeforeTheCandidateCommits(t *testing.T) {
+	for name, test := range map[string]struct {
+		copyNumber                uint32
+		result                    leaseResult
+		isAnnounced, hasTermAfter bool
+	}{
+		"commit":          {0, leaseCommitted, true, true},
+		"failure":         {1, leaseFailed, true, false},
+		"no space":        {0, leaseRefused, true, false},
+		"few copies left": {maxProvisionalCopyCount, leaseCommitted, false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q, entries := newBlockedQueue(), make([]*entry, 2)
+			for index := range entries {
+				request := newSubmission(1, nil)
+				request.CandidateId, request.Queued.Operation.Slot, request.Queued.CopyNumber = uint64(index+1), uint32(index), test.copyNumber
+				var err error
+				entries[index], err = q.addEntry(request, nil)
+				require.NoError(t, err)
+			}
+			held := q.startLease(nil)
+			held.owner, held.combinerID, q.waiting = entries[0], 1, nil
+			q.updateUnsealed()
+			require.Equal(t, test.isAnnounced, entries[1].response.GetCombinerId() == 1, name)
+
+			q.endLease(held, test.result)
+			require.Equal(t, test.hasTermAfter, q.hasCombiner(1), name)
+			require.EqualValues(t, 1, entries[1].response.GetCombinerId(), name)
+		})
+	}
+}

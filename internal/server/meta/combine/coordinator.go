@@ -23,6 +23,7 @@
 //
 // An operation can be sealed for only four combiners. So the leader tells 32 at first, and 4 more for each
 // operation that the combiner commits. It tells only a few of those that have wasted two or three (copy_limit.go).
+// If a single operation waits for the first commit, the term starts before that, and ends if it fails.
 //
 // The combiner stays however slow the leader is, because another client's connection would be in TCP slow start.
 // Its term ends after 200 ms without work, 30 s after its own last mutation, when a much nearer client has

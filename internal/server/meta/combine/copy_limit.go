@@ -9,6 +9,8 @@ import "time"
 const (
 	// maxCopyCount is the number of copies that a client seals of one operation.
 	maxCopyCount = 4
+	// maxProvisionalCopyCount of those may be for a combiner that has not committed yet.
+	maxProvisionalCopyCount = 2
 	// maxSoloDuration bounds the leases that the operations with their last copy can need after a fault.
 	maxSoloDuration = 2 * time.Second
 	// soloLeaseOverhead is what such a lease takes beside its round trip.
@@ -40,6 +42,9 @@ func (q *queue) countCopies(e *entry, delta int) {
 // canSealCopy reports whether the current combiner may be announced to e. An operation waits only for those with fewer
 // copies left, so none starves once the faults end.
 func (q *queue) canSealCopy(e *entry) bool {
+	if e.getCopyCount() >= maxProvisionalCopyCount && q.isTermProvisional() {
+		return false
+	}
 	limit := max(int(maxSoloDuration/(e.getRoundTrip()+soloLeaseOverhead)), minLastCopyCount)
 	stableDuration := q.combiner.contactTime.Sub(q.failureTime) // A leader that is cut off hears from no combiner.
 	countOperations := func(copyCount int) int { return q.queuedCopies[copyCount] + q.combiner.expectedCopies[copyCount] }

@@ -163,6 +163,9 @@ func (q *queue) endLease(ended *lease, result leaseResult) {
 	if q.lease != ended {
 		return
 	}
+	if result != leaseCommitted && q.isTermProvisional() {
+		q.retireCombiner()
+	}
 	ended.stopTimers()
 	q.lease = nil
 	q.clearOverdue()
