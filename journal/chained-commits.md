@@ -93,8 +93,25 @@ The plan was to delete the relay's puts. Round trips at 30 ms, on the virtual cl
 The relay also takes commits of several fragments or under a lease, and serves a client that reaches no storage quorum. A laptop would need a connection and a key for each
 of 80 storage servers, and closes them after 90 s. So the prototype chains a distant client only if the relay is off.
 
+## At a round trip of 3 ms
+
+The full-size run suggested another look, because a small write there takes 3.06 steps. But a step is not a unit of time. In one-way hops, a write takes 2 for its get, 4 for
+a forwarded put and 4 for its commit with the Raft round. Chaining replaces two hops through the client by two through the forwarder, so it also takes 10. Three direct copies take 8.
+
+The builds were 81db6a4f, its parent, and that parent with `shouldForward` returning false. `mixed` had 100 clients, 600 mutations/s and `--data-size 32M`, on 3 metadata and 6 storage servers.
+
+| | Forwarded | Chained | Direct |
+| --- | --- | --- | --- |
+| Steps of a small write; its client's messages | 3.03; 6.1 | 2.03; 4.1 | 3.03; 10.1 |
+| Virtual clock, 1 to 2 ms per hop and 0.5 ms per sync: its p50 and p99, ms | 15.9; 20.6 | 15.9; 20.7 | 13.2; 17.6 |
+| The p99 of all mutations there | 32.3 | 32.0 | 26.4 |
+| Processes on 4 busy cores, 1.5 ms per hop, alternating: its p50 | 23.7 / 24.1 / 31.1 | 23.0 / 20.7 / 23.5 | 22.2 / 18.2 / 17.8 |
+| That p50 divided by the p50 of the run's reads, which no variant changes | 1.96 / 1.98 / 1.91 | 1.97 / 2.05 / 1.94 | 1.64 / 1.65 / 1.68 |
+
+The machine's noise was as large as the differences, which the last row removes. **Chaining lowers the count of steps and saves no time.** Direct copies save a sixth, and lower no count.
+
 ## Decision
 
 Removed. It saves the clients a tenth of their CPU time, and costs the storage servers, whose executors are the busiest, 6% in the two undisturbed pairs. It lowers no p99, does not halve the lone write, gives distant clients
-nothing, and adds 460 lines without deleting any. It deserves another look for clients 2 to 10 ms away, which the relay does not serve and where a round trip counts, or as the relay's successor if
-distant clients overload the metadata servers. Neither was measured.
+nothing, and adds 460 lines without deleting any. It saves time only for a client that is farther from the servers than they are from each other. So it deserves another look for clients 2 to 10 ms
+outside the servers' network, which the relay does not serve, or as the relay's successor if distant clients overload the metadata servers. Neither was measured.
