@@ -60,7 +60,7 @@ func printFsckReport(output io.Writer, r *keyed.Report) error {
 	}
 	if r.UnnamedFileCount > 0 {
 		fmt.Fprintf(output, "%d damaged files have no name. Each is deleted within 3 minutes, once the client that has it open closes it, "+
-			"or 24 hours after that client has ended.\n", r.UnnamedFileCount)
+			"once its device is revoked or disabled, or 24 hours after that client has ended.\n", r.UnnamedFileCount)
 	}
 	for _, name := range r.DamagedSnapshots {
 		var detail string

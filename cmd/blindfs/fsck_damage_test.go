@@ -196,10 +196,15 @@ func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
 		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
 		require.Contains(t, output, "1 damaged files have no name")
 
+		cluster.AddMember(administrator, simcluster.VolumeName, "other", wire.Role_WRITER)
+		require.NoError(t, administrator.Revoke(ctx, simcluster.VolumeName, "other", ""))
+		time.Sleep(10 * time.Minute)
+		output, _ = host.runCommand(ctx, "fsck")
+		require.Contains(t, output, "1 damaged files have no name", "the revocation of another member has ended the retention")
+
 		require.NoError(t, administrator.Revoke(ctx, simcluster.VolumeName, "mount", ""))
 		time.Sleep(10 * time.Minute)
 		output, err = host.runCommand(ctx, "fsck")
-		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
-		require.Contains(t, output, "1 damaged files have no name")
+		require.NoError(t, err, output)
 	})
 }

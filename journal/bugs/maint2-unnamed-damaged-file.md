@@ -7,7 +7,9 @@
 **Not built.** Ending these retentions at a recovery would delete the intact files of suspended mounts. Ending only those with a lost block would delete the blocks that remain, and a mount that is killed has the same effect without a recovery.
 Both trade data for a health status. `fsck` now states the 24 hours.
 
-**Tried.** `member revoke` of the mount's member is no workaround. On real processes, 50 s after the mount was killed, it succeeded, but `fsck` or `status` still reported damage 60 s later.
-By the code, only the deadline ends the retention of an expired session whose client does not return.
+**Partly fixed.** `member revoke` was no workaround, because only the deadline ended a retention. From feature level 4 on, a shard also ends it once the access log has removed or disabled the session's owner,
+and that device has no role in any volume of its holds. A device in a suspended group keeps its retention, since the confirmation can restore its role. A device that is added again finds its removed open files gone.
 
-**Test.** `TestDamagedFileOfCrashedMountIsDeleted`, marked as a known bug, before and after a revocation.
+**Open.** Without a revocation, the report lasts 24 hours. It is true for a suspended mount, which would get `EIO` for that block, so `fsck` does not omit it.
+
+**Test.** `TestDamagedFileOfCrashedMountIsDeleted`. Its check before the revocation is marked as a known bug.

@@ -1869,6 +1869,8 @@ type NamespaceCommand struct {
 	Command isNamespaceCommand_Command `protobuf_oneof:"command"`
 	// With release_session, from feature level 2 on: the cluster's service time, which then measures the retention.
 	ServiceTimeNs int64 `protobuf:"varint,70,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
+	// With release_session, from feature level 4 on: the session's owner has lost its roles, so its retention ends at once.
+	EndsRetention bool `protobuf:"varint,160,opt,name=ends_retention,json=endsRetention,proto3" json:"ends_retention,omitempty"`
 	// With a link or rename, from feature level 2 on: one for each regular file that gets a name.
 	NamedContents []*NamedContents `protobuf:"bytes,71,rep,name=named_contents,json=namedContents,proto3" json:"named_contents,omitempty"`
 	// Set with each change from feature level 3 on, together with service_time_ns and author.
@@ -2001,6 +2003,13 @@ func (x *NamespaceCommand) GetServiceTimeNs() int64 {
 		return x.ServiceTimeNs
 	}
 	return 0
+}
+
+func (x *NamespaceCommand) GetEndsRetention() bool {
+	if x != nil {
+		return x.EndsRetention
+	}
+	return false
 }
 
 func (x *NamespaceCommand) GetNamedContents() []*NamedContents {
@@ -3445,7 +3454,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xf3\t\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\x9b\n" +
+	"\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
@@ -3456,7 +3466,8 @@ const file_namespace_proto_rawDesc = "" +
 	"purgeTrash\x12M\n" +
 	"\rbegin_restore\x18Q \x01(\v2&.blindfs.NamespaceCommand.TrashRecordsH\x00R\fbeginRestore\x12J\n" +
 	"\x10set_trash_policy\x18R \x01(\v2\x1e.blindfs.SetTrashPolicyRequestH\x00R\x0esetTrashPolicy\x12&\n" +
-	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12=\n" +
+	"\x0fservice_time_ns\x18F \x01(\x03R\rserviceTimeNs\x12&\n" +
+	"\x0eends_retention\x18\xa0\x01 \x01(\bR\rendsRetention\x12=\n" +
 	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
 	"\thas_trash\x18S \x01(\bR\bhasTrash\x12-\n" +
 	"\x12audits_every_entry\x18\x8d\x01 \x01(\bR\x10auditsEveryEntry\x12\"\n" +

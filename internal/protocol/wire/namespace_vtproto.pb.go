@@ -2367,6 +2367,18 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.EndsRetention {
+		i--
+		if m.EndsRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.TracksNames {
 		i--
 		if m.TracksNames {
@@ -3915,6 +3927,9 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 		n += 3
 	}
 	if m.TracksNames {
+		n += 3
+	}
+	if m.EndsRetention {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10110,6 +10125,26 @@ func (m *NamespaceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TracksNames = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,14 @@ func getRole(reader kv.Reader, deviceKey []byte, volumeName string) wire.Role {
 	return role
 }
 
+// MayHaveRole reports whether the device with a member's certificate name has a role in a volume, or may regain one by the
+// confirmation of a suspended group.
+func MayHaveRole(reader kv.Reader, principal string, volumeID uint64) bool {
+	volume, deviceKey := findVolume(reader, volumeID), decodePrincipal(principal)
+	hasSuspendedGroup := len(listKeys(reader, encodeRoleKey(deviceKey, chain.GroupPrefix))) > len(listDeviceGroups(reader, deviceKey))
+	return volume != nil && (hasSuspendedGroup || getRole(reader, deviceKey, volume.Name) != wire.Role_NONE)
+}
+
 // getRoleThroughGroups returns the highest of a device's own role and those of groups.
 func getRoleThroughGroups(reader kv.Reader, deviceKey []byte, volumeName string, groups []deviceGroup) wire.Role {
 	role := getStoredRole(reader, deviceKey, volumeName)

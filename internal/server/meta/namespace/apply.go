@@ -55,6 +55,7 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	openTree := func(volume uint64) treeWriter {
 		return newTreeWriter(tx, format.VolumeID(volume), entry).withCommand(&command)
 	}
+	endsRetention := command.EndsRetention
 	switch command := command.Command.(type) {
 	case *wire.NamespaceCommand_PurgeTrash:
 		return result{err: openTree(command.PurgeTrash.GetVolume()).purgeTrash(command.PurgeTrash.GetIds())}
@@ -65,6 +66,9 @@ func Apply(tx kv.Writer, entry consensus.Entry, encoded []byte) any {
 	case *wire.NamespaceCommand_UpdateHolds:
 		return updateHolds(tx, command.UpdateHolds)
 	case *wire.NamespaceCommand_ReleaseSession:
+		if endsRetention {
+			tx.Delete(encodeRetentionKey(command.ReleaseSession))
+		}
 		return result{more: releaseSessionHolds(tx, command.ReleaseSession, now)}
 	case *wire.NamespaceCommand_ReclaimOrphans_:
 		return reclaimOrphans(tx, entry, command.ReclaimOrphans)

@@ -36,6 +36,7 @@ type cleaner struct {
 	// hasGracePeriodEnded is set once that of the inherited orphans has.
 	hasGracePeriodEnded bool
 	lastHolder          uint64
+	removedOwners       removedOwners
 }
 
 func (s *service) runCleaner(ctx context.Context, shard uint32) {
@@ -78,12 +79,17 @@ func (c *cleaner) releaseExpiredHolds(ctx context.Context) error {
 	}
 	for range holdersPerPass {
 		var expired bool
+		var retention *retainedHolds
 		err := c.node.Group(c.shard).ReadLocal(func(r kv.Reader) error {
 			c.lastHolder = findNextHolder(r, c.lastHolder)
-			expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder) && !isRetained(r, c.lastHolder, now)
+			if expired = c.lastHolder != 0 && session.IsExpired(r, c.lastHolder); expired && isRetained(r, c.lastHolder, now) {
+				retention = describeRetention(r, c.lastHolder)
+			}
 			return nil
 		})
-		if expired {
+		if retention != nil {
+			err = c.releaseIfOwnerIsRemoved(ctx, c.lastHolder, retention)
+		} else if expired {
 			err = c.releaseSession(ctx, c.lastHolder)
 		}
 		if err != nil || c.lastHolder == 0 {
