@@ -18,4 +18,5 @@ Requiring a lease instead would stop administrators' reads in every outage of th
 
 Administrators now need the lease too, so such a server stops serving them after 5 s, as it does members (`TestCutOffServerRefusesRevokedAdministrator`).
 The rescue commands have no fix: they exist for a server without a quorum, which cannot tell an outage from a partition behind which a revocation was committed.
+Requiring the revocations of a majority of the storage servers would make the test pass, and fix nothing: the caller's own `--lost-storage` exempts those that do not answer, as it must after their loss.
 `TestCutOffServerRefusesForceRejoinOfRevokedAdministrator` is expected to fail.

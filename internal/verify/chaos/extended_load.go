@@ -81,18 +81,29 @@ func (w *worker) recordRegisterCall(operation history.Operation, call func(strin
 func (w *worker) callRegister(ctx context.Context, now time.Time) {
 	var info fs.FileInfo
 	var expected []byte
-	_ = w.recordRegisterCall(w.newRegisterCall(now, history.Lookup, "Stat", nil), func(path string, operation *history.Operation) (err error) {
-		if info, err = w.sdk.Stat(ctx, path); err == nil {
-			expected = getRegisterContents(min(info.Size(), format.BlockSize+1))
-			operation.Data = expected
-		}
-		return err
-	})
-	w.sleepRaceOffset()
+	readVersion := func() {
+		_ = w.recordRegisterCall(w.newRegisterCall(now, history.Lookup, "Stat", nil), func(path string, operation *history.Operation) (err error) {
+			if info, err = w.sdk.Stat(ctx, path); err == nil {
+				expected = getRegisterContents(min(info.Size(), format.BlockSize+1))
+				operation.Data = expected
+			}
+			return err
+		})
+		w.sleepRaceOffset()
+	}
 	mutate := func(kind history.Kind, method string, expected []byte, call func(path string, data []byte) error) {
 		_ = w.recordRegisterCall(w.newRegisterCall(now, kind, method, expected), func(path string, operation *history.Operation) error { return call(path, operation.Data) })
 	}
-	switch choice := w.random.IntN(10); {
+	writeFile := func() {
+		mutate(history.Publish, "WriteFile", nil, func(path string, data []byte) error { return w.sdk.WriteFile(ctx, path, data, 0o600) })
+	}
+	readVersion()
+	choice := w.random.IntN(10)
+	if choice < 5 && len(expected) == 0 { // If a burst outlasts edgeFileLifetime, nearly every register is new.
+		writeFile()
+		readVersion()
+	}
+	switch {
 	case choice < 3 && len(expected) > 0:
 		mutate(history.Publish, "WriteFileIfUnchanged", expected, func(path string, data []byte) error { return w.sdk.WriteFileIfUnchanged(ctx, path, data, info) })
 	case choice < 5 && len(expected) > 0:
@@ -100,7 +111,7 @@ func (w *worker) callRegister(ctx context.Context, now time.Time) {
 			return w.sdk.RemoveIfUnchanged(ctx, path, blindfs.Preconditions{path: info})
 		})
 	case choice < 8:
-		mutate(history.Publish, "WriteFile", nil, func(path string, data []byte) error { return w.sdk.WriteFile(ctx, path, data, 0o600) })
+		writeFile()
 	case choice < 9:
 		mutate(history.Publish, "Put", nil, func(path string, data []byte) error {
 			_, err := w.sdk.Put(ctx, path, bytes.NewReader(data), blindfs.PutOptions{})
