@@ -4,10 +4,22 @@
 
 **Cause.** The path was checked before the upload, and again only after a freeze, which a plain rename does not make.
 
-**Fix.** A conditional write by path checks its path again between the upload and the commit, and the trash has the old contents ([win8](win8-put-in-place-bypasses-trash.md)).
+**First fix.** A conditional write by path checks its path again between the upload and the commit, and the trash has the old contents ([win8](win8-put-in-place-bypasses-trash.md)).
+A rename could still overtake the commit itself, which another shard applies. So could a removal, and a change of a directory or symbolic link on the path.
 
-A rename can still overtake the commit itself, which another shard applies. Closing that needs a freeze in every rename, which would cost each rename two more commits, or a lock on the entry that outlasts a crash of its holder.
+**Second fix.** Before that check, the writer freezes the names of every inode on the path (`client/vfs/path_guard.go`). Such a freeze is a lock record in the shard of the names, so it outlasts a crashed
+writer until no shard accepts its session. A change that would take an entry from such an inode is refused, and its client sends it again (`server/meta/namespace/name_freeze.go`).
 
-**Cost.** One more lookup for each conditional write.
+- A conditional rename freezes the file's contents first, and would then wait for a writer that waits for it. The writer polls for that freeze, and releases the names: its commit can then only conflict.
+- Overlapping writers in one directory could refuse its rename for ever. After a refusal, the leader delays new freezes of that inode.
 
-**Test.** `TestConditionalWriteSparesFileRenamedDuringUpload`. The script failed before the fix; this test was not run without it. `TestConditionalWriteSparesFileRenamedDuringCommit` shows the rest.
+**Rejected.**
+- A freeze in every rename: two more commits for each, and a directory's rename would have to freeze every file below it.
+- A read lease on the path: a mutation would depend on a clock.
+- One freeze for the volume: a crashed writer would stop all of its renames.
+
+**Cost.** Feature level 4. A conditional write takes two more round trips, and two commits for each name of its path. Each rename and removal reads one or two more keys.
+If the writer crashes during its commit, renames and removals on that path wait about 15 s.
+
+**Tests.** `conditional_write_test.go`. `TestChangeOfPathDoesNotOvertakeConditionalCommit` and `TestRenameOutlastsDisconnectedConditionalWriter` failed before the second fix.
+The former replaces a test that required the rename to finish first and the write to fail. It accepts only the other legal order.
