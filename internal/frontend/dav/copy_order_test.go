@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -60,8 +59,14 @@ func TestCopyOfDirectoryDoesNotBlockSaveInItsSource(t *testing.T) {
 		start := time.Now()
 		near.requireStatus(http.StatusNoContent, "PUT", "/source/0", "new")
 		saveDuration := time.Since(start)
+		near.requireStatus(http.StatusNoContent, "PUT", "/source/9", "new", "If-Match", near.getTag("/source/9"))
+		near.requireStatus(http.StatusCreated, "MOVE", "/source/8", "", "Destination", "/source/moved")
+		near.requireStatus(http.StatusNoContent, "DELETE", "/source/7", "")
 		require.Equal(t, http.StatusCreated, <-copyStatus)
-		knownbug.ExpectFailure(t, "con6", func(t require.TestingT) { require.Less(t, saveDuration, 5*time.Second) })
+		require.Less(t, saveDuration, 5*time.Second)
+		for index := range fileCount {
+			near.requireContent("/copy/"+strconv.Itoa(index), "old")
+		}
 	})
 }
 

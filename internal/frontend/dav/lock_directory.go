@@ -18,6 +18,8 @@ import (
 const (
 	// maxRecordedFiles keeps a lock's record within 16 KiB of the 256 KiB that the locks of a volume share.
 	maxRecordedFiles = 1024
+	// maxVolumeRecordedFiles keeps the records of all locks within half of that, so that files can still be locked.
+	maxVolumeRecordedFiles = 8 * maxRecordedFiles
 	// maxVisitedEntries bounds the traversal that builds a record.
 	maxVisitedEntries = 2 * maxRecordedFiles
 	shortDigestSize   = 6
@@ -57,12 +59,21 @@ func encodeFileVersions(versions fileVersions) []byte {
 	return bytes.Join(pairs, nil)
 }
 
-// recordFile adds no path beyond maxRecordedFiles.
-func (v fileVersions) recordFile(name string, info fs.FileInfo) {
+// recordFile adds no path beyond maxCount.
+func (v fileVersions) recordFile(name string, info fs.FileInfo, maxCount int) {
 	key := computeShortDigest(name)
-	if _, isRecorded := v[key]; info.Mode().IsRegular() && (isRecorded || len(v) < maxRecordedFiles) {
+	if _, isRecorded := v[key]; info.Mode().IsRegular() && (isRecorded || len(v) < maxCount) {
 		v[key] = computeShortDigest(formatFileTag(info))
 	}
+}
+
+// countFreeRecords returns how many more files the locks of t can record.
+func (t lockTable) countFreeRecords() int {
+	freeCount := maxVolumeRecordedFiles
+	for _, l := range t {
+		freeCount -= len(l.versions)
+	}
+	return max(freeCount, 0)
 }
 
 // advanceHardLinks records written for every path that has the ETag of previous.
@@ -129,7 +140,7 @@ func (e *exchange) loadFileVersions() (fileVersions, error) {
 	versions, files := fileVersions{}, map[string]fs.FileInfo{}
 	err := e.listRecordableFiles(e.path, files)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		versions.recordFile(e.volume.GetNameFolding().Fold(name), files[name])
+		versions.recordFile(e.volume.GetNameFolding().Fold(name), files[name], maxRecordedFiles)
 	}
 	return versions, err
 }

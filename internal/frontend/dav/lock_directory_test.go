@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -110,15 +109,14 @@ func TestLocksOnLargeDirectoryLeaveRoomForOtherLocks(t *testing.T) {
 		for index := range maxRecordedFiles {
 			require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprint("/tree/", index), nil, 0o644))
 		}
-		sharedLockInfo, status := strings.Replace(lockInfo, "exclusive", "shared", 1), http.StatusOK
-		for index := 0; index < directoryLockCount+fileLockCount && status != http.StatusInsufficientStorage; index++ {
-			path := "/tree"
-			if index >= directoryLockCount {
-				path = fmt.Sprint("/brief", index)
+		sharedLockInfo := strings.Replace(lockInfo, "exclusive", "shared", 1)
+		for index := range directoryLockCount {
+			if status := <-s.startRequest("LOCK", "/tree", strings.NewReader(sharedLockInfo)); index < 8 || status != http.StatusInsufficientStorage {
+				require.Equal(s, http.StatusOK, status)
 			}
-			status = <-s.startRequest("LOCK", path, strings.NewReader(sharedLockInfo))
-			require.Contains(s, []int{http.StatusOK, http.StatusCreated, http.StatusInsufficientStorage}, status)
 		}
-		knownbug.ExpectFailure(t, "con7", func(t require.TestingT) { require.NotEqual(t, http.StatusInsufficientStorage, status) })
+		for index := range fileLockCount {
+			s.requireStatus(http.StatusCreated, "LOCK", fmt.Sprint("/brief", index), sharedLockInfo)
+		}
 	})
 }

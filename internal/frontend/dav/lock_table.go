@@ -60,11 +60,15 @@ func (t lockTable) checkCompatible(added lock) error {
 }
 
 func (t *lockTable) add(added lock) error {
-	err := t.checkCompatible(added)
-	if err == nil {
-		*t = append(*t, added)
+	if err := t.checkCompatible(added); err != nil {
+		return err
 	}
-	return err
+	if freeCount := t.countFreeRecords(); len(added.versions) > freeCount {
+		return newStatusError(http.StatusInsufficientStorage, "the lock on %q would record %d files, but the volume's locks have room for %d more; lock the files, or send Depth: 0",
+			added.root, len(added.versions), freeCount)
+	}
+	*t = append(*t, added)
+	return nil
 }
 
 // refresh sets the expiry of a lock on name that has one of tokens.

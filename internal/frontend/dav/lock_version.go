@@ -114,8 +114,9 @@ func (e *exchange) recordLockedVersions(name string, written map[string]fs.FileI
 				if vfs.SameFile(e.observed[name], written[name]) {
 					l.versions.advanceHardLinks(e.observed[name], written[name])
 				}
+				maxCount := min(maxRecordedFiles, len(l.versions)+table.countFreeRecords())
 				for writtenPath, info := range written {
-					l.versions.recordFile(l.folding.Fold(writtenPath), info)
+					l.versions.recordFile(l.folding.Fold(writtenPath), info, maxCount)
 				}
 			}
 		}

@@ -152,7 +152,7 @@ func (e *exchange) serveCopyOrMove() error {
 			return err
 		}
 		defer e.transfers.Release(1)
-		err = e.copyTree(e.copySource, e.destination, source, isRecursive, mayOverwrite)
+		err = e.copyTree(source, isRecursive, mayOverwrite)
 	}
 	if isMissing(err) {
 		if parent, parentError := e.volume.Stat(e.ctx, path.Dir(e.destination)); parentError == nil && parent.IsDir() {
@@ -286,57 +286,6 @@ func (e *exchange) checkOutside(name string, excluded fs.FileInfo) error {
 		}
 	}
 	return nil
-}
-
-// copyTree copies files, directories and symbolic links, with their dead properties.
-func (e *exchange) copyTree(source, destination string, info fs.FileInfo, isRecursive, mayOverwrite bool) error {
-	if info.Mode().Type() == fs.ModeSymlink {
-		target, err := e.volume.Readlink(e.ctx, source)
-		if err != nil {
-			return err
-		}
-		return e.volume.Symlink(e.ctx, target, destination)
-	}
-	attributes, err := e.volume.ExtendedAttributes(e.ctx, source)
-	if err != nil {
-		return err
-	}
-	options := vfs.PutOptions{Mode: info.Mode().Perm(), ExtendedAttributes: selectUserAttributes(attributes), NoReplace: !mayOverwrite}
-	if !info.IsDir() {
-		return e.copyFile(source, destination, options)
-	}
-	if err := e.volume.Mkdir(e.ctx, destination, options.Mode); err != nil {
-		return err
-	}
-	for name, value := range options.ExtendedAttributes {
-		if err := e.volume.SetExtendedAttribute(e.ctx, destination, name, value); err != nil {
-			return err
-		}
-	}
-	if !isRecursive {
-		return nil
-	}
-	children, err := e.readDirectory(source)
-	for _, child := range children {
-		if err == nil && child.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
-			err = e.copyTree(path.Join(source, child.Name()), path.Join(destination, child.Name()), child, true, mayOverwrite)
-		}
-	}
-	return err
-}
-
-func (e *exchange) copyFile(source, destination string, options vfs.PutOptions) error {
-	file, err := e.volume.Open(e.ctx, source)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	snapshot, err := file.Pin()
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	return e.putFile(destination, vfs.NewSparseReader(snapshot, &download{snapshot: snapshot}), options)
 }
 
 func (e *exchange) readDirectory(name string) ([]fs.FileInfo, error) {

@@ -88,3 +88,13 @@ func (e *exchange) waitUntilExclusive(scopes ...scope) (end func(), err error) {
 	e.lockedRoot = root
 	return end, nil
 }
+
+// shareScopes lets mutations within scopes start, which must be some of the last waitUntilExclusive and overlap no other.
+// A mutation of a whole scope still waits.
+func (e *exchange) shareScopes(scopes ...scope) error {
+	var ranges []vfs.LockRange
+	for _, s := range scopes {
+		ranges = append(ranges, s.fold(e.volume.GetNameFolding()).getLockRange(vfs.SharedLock))
+	}
+	return e.lockedRoot.LockRanges(ranges...)
+}
