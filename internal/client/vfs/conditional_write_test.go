@@ -131,7 +131,7 @@ func TestRenameOutlastsDisconnectedConditionalWriter(t *testing.T) {
 		contents, err := w.other.ReadFile(t.Context(), "/archive/report")
 		require.NoError(t, err)
 		w.cluster.Net.SetHostFaults("writer", simnet.Faults{})
-		<-w.result
+		t.Log("result of the write:", <-w.result)
 		requireContents(t, w.other, "/archive/report", string(contents))
 	})
 }
