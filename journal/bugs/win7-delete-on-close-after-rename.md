@@ -14,6 +14,8 @@ and has lost none since the open (`client/winfs/follow.go`). It then moves its l
 
 **Cost.** Feature level 4, and up to 30 bytes in a renamed or removed inode. A query of the normalized name takes a lookup, as does `FileAllInformation` after any change of the inode.
 
+**Consequence.** `chaos` recorded an open and a rename as one rename by name, so it rejected a history in which the handle had followed a mount's rename. It now records a lookup, and a rename or removal of that file.
+
 **Open, as smb1.**
 - With several hard links, the inode does not say which one has moved. That needs an identity in each entry, which backups and the mirror would have to carry. It was not built.
 - An idle handle keeps its locks on the old directories. Polling would take a lookup per handle and period, and would still leave a window.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/client/winfs"
@@ -63,7 +64,7 @@ func (c *smbClient) recordCall(operation history.Operation, call func(*history.O
 	return c.recordFrontEndCall(operation, func(operation *history.Operation) error {
 		err := call(operation)
 		switch status := ntstatus.FromError(err); {
-		case status == ntstatus.ObjectNameNotFound:
+		case status == ntstatus.ObjectNameNotFound, status == ntstatus.FileDeleted && len(operation.Expected) > 0:
 			return fs.ErrNotExist
 		case status == ntstatus.FileInvalid, operation.Kind.IsOnEntries() &&
 			(status == ntstatus.SharingViolation || status == ntstatus.DeletePending || status == ntstatus.FileRenamed || status == ntstatus.AccessDenied):
@@ -73,35 +74,55 @@ func (c *smbClient) recordCall(operation history.Operation, call func(*history.O
 	})
 }
 
+// callEntries records a rename or removal as a lookup and an operation on the handle, which follows other clients' renames.
 func (c *smbClient) callEntries(operation history.Operation) {
-	methods := map[history.Kind]string{history.Publish: "SMB rename", history.Rename: "SMB rename", history.Remove: "SMB delete", history.Lookup: "SMB CREATE"}
-	if operation.Method = methods[operation.Kind]; operation.Method == "" {
+	switch operation.Kind {
+	case history.Exchange:
+		return
+	case history.Publish:
+		c.publishEntry(operation)
+		return
+	default:
+	}
+	access, lookup := winfs.ReadData, history.Operation{File: operation.File, Kind: history.Lookup, Method: "SMB CREATE", Entry: operation.Entry}
+	if operation.Kind != history.Lookup {
+		access |= winfs.Delete
+	}
+	var file *smbclient.File
+	_ = c.recordCall(lookup, func(lookup *history.Operation) (err error) {
+		if file, err = c.openFile(getEntryName(lookup.File, lookup.Entry), access, winfs.Open); err == nil {
+			lookup.Data, err = file.Read(0, format.BlockSize)
+			operation.Entry, operation.Expected = "", lookup.Data
+		}
+		return err
+	})
+	if file == nil {
 		return
 	}
-	name, target := getEntryName(operation.File, operation.Entry), getEntryName(operation.File, operation.Target)
-	access, disposition := winfs.Delete, winfs.Open
-	switch operation.Kind {
-	case history.Lookup:
-		access = winfs.ReadData
-	case history.Publish:
-		name, target, access, disposition = getEntryName(operation.File, c.name), name, winfs.WriteData|winfs.Delete, winfs.OverwriteIf
+	closeFile := sync.OnceValue(file.Close)
+	if len(operation.Expected) > 0 && operation.Kind == history.Rename {
+		operation.Method = "SMB rename"
+		_ = c.recordCall(operation, func(*history.Operation) error {
+			return file.Rename(getEntryName(operation.File, operation.Target), true)
+		})
+	} else if len(operation.Expected) > 0 && operation.Kind == history.Remove {
+		operation.Method = "SMB delete" // The close removes the name.
+		_ = c.recordCall(operation, func(*history.Operation) error {
+			return cmp.Or(file.SetInfo(message.ClassDisposition, true), closeFile())
+		})
 	}
+	_ = closeFile()
+}
+
+func (c *smbClient) publishEntry(operation history.Operation) {
+	operation.Method = "SMB rename"
 	_ = c.recordCall(operation, func(operation *history.Operation) error {
-		file, err := c.openFile(name, access, disposition)
+		file, err := c.openFile(getEntryName(operation.File, c.name), winfs.WriteData|winfs.Delete, winfs.OverwriteIf)
 		if err != nil {
 			return err
 		}
-		switch operation.Kind {
-		case history.Remove: // The close removes the name.
-			return cmp.Or(file.SetInfo(message.ClassDisposition, true), file.Close())
-		case history.Lookup:
-			operation.Data, err = file.Read(0, format.BlockSize)
-		case history.Publish:
-			if err = file.Write(0, operation.Data); err == nil {
-				err = file.Rename(target, true)
-			}
-		default:
-			err = file.Rename(target, true)
+		if err = file.Write(0, operation.Data); err == nil {
+			err = file.Rename(getEntryName(operation.File, operation.Entry), true)
 		}
 		_ = file.Close() // It has no part in the operation.
 		return err

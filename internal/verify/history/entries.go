@@ -18,6 +18,9 @@ type entries map[string]string
 // apply is the sequential specification of a directory. It returns the entries after operation, and
 // whether its recorded result is the right one.
 func (e entries) apply(operation *Operation) (next entries, isLegal bool) {
+	if operation.Entry == "" {
+		return e.applyToHandle(*operation)
+	}
 	source, hasSource := e[operation.Entry]
 	target, hasTarget := e[operation.Target]
 	isMissing := operation.Kind != Publish && !hasSource || operation.Kind == Exchange && !hasTarget
@@ -43,6 +46,18 @@ func (e entries) apply(operation *Operation) (next entries, isLegal bool) {
 	default:
 	}
 	return next, true
+}
+
+// applyToHandle is apply for a rename or removal of the file that holds operation.Expected.
+func (e entries) applyToHandle(operation Operation) (next entries, isLegal bool) {
+	for name, contents := range e {
+		if contents == string(operation.Expected) {
+			operation.Entry = name
+			return e.apply(&operation)
+		}
+	}
+	// A pending deletion also succeeds if another client has removed the file meanwhile.
+	return e, operation.Outcome != Succeeded || operation.IsMissing || operation.Kind == Remove
 }
 
 // checkEntries searches for a linearization of the operations on one group of entries. An operation with

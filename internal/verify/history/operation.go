@@ -76,6 +76,7 @@ type Operation struct {
 	Entry  string `json:"entry,omitempty"`
 	Target string `json:"target,omitempty"`
 	// Expected, unless it is empty, makes a mutation of entries conditional: it takes effect only if Entry's file holds these bytes.
+	// A rename or removal without an Entry is through a handle, and acts on whichever entry holds them.
 	Expected []byte `json:"expected,omitempty"`
 	// IsMissing is the result of an operation that changed nothing because an entry did not exist.
 	IsMissing bool `json:"missing,omitempty"`
