@@ -7,6 +7,18 @@
 **dav1.** The deletion of an upload whose source has changed [is fixed](remote10-rclone-discards-copy-of-busy-file.md). If the verification finds another client's write, rclone's retry still overwrites that.
 The retry's requests are those of a later `rclone copy`, which must overwrite it. rclone 1.73.3 verifies a `COPY` on another connection, so it always sees such a write.
 
+A model recorded this through a proxy, on real processes with rclone 1.60.1. Another client appended between the `PUT` and its verification, and the destination ended in a slash:
+
+| Run | Exit code | The edit |
+| --- | --- | --- |
+| `rclone copy` | 0 | Overwritten, and in the trash |
+| `rclone copy --retries 1` | 1 | Kept |
+| The same command again, as a user who wants the overwrite | 0 | Overwritten, and in the trash |
+
+In 3 of 3 trials, the requests of the first run equalled those of the other two together: methods, paths, headers, bodies and order. Only timing and connections differ, and
+[guards that relied on those](guard1-rclone-guards-broke-ordinary-use.md) were removed. So a server that refuses the retry also refuses the intended copy. The recommended configuration now has `--retries 1`,
+so a failed run is no longer repeated by itself. With rclone's defaults, dav1 stays open.
+
 **dav2.** The verification of an upload gets the uploaded size and checksums. With the current ones, rclone takes another client's write for corruption ([web3](web3-rclone-deletes-edited-upload.md)).
 A build without that answer made rclone 1.60.1 fail a copy whose results a mount was editing. It would make each such upload a case of dav1, which is worse.
 

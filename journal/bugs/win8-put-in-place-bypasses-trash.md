@@ -22,3 +22,4 @@ Rejected for those cases:
 
 **Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestTrashCopyFailsWithoutQuota`, `TestTrashCopyOfDamagedFileFails` and
 `TestOverwriteWithoutQuotaForTrashCopyKeepsFile` failed before the second fix. The first of these replaces a test that required the overwrite without a copy.
+No test has a file above 1 GiB. On real processes, smbclient overwrote one of 1,100 MiB, which was then restored intact.
