@@ -24,9 +24,6 @@ type Info struct {
 	StoredName string
 	// Parent is the parent of a directory. The root is its own parent.
 	Parent format.FileID
-	// RenamedParent and RemovalIndex are those of wire.Inode. Stat omits them, but StatNames does not.
-	RenamedParent format.FileID
-	RemovalIndex  uint64
 	// Mode includes the type bits.
 	Mode     fs.FileMode
 	UID, GID uint32
@@ -211,7 +208,6 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 		BlockCount:          contents.BlockCount,
 		StoredBlockCount:    contents.StoredBlockCount,
 		ChangeIndex:         inode.ChangeIndex,
-		RemovalIndex:        inode.RemovalIndex,
 		AttributeVersion:    inode.Attributes.GetVersion(),
 		AccessTime:          time.Unix(0, inode.CreateTimeNs),
 		ModifyTime:          contents.CommitTime,
@@ -221,7 +217,6 @@ func (o openedInode) buildInfo(contents content.Info) Info {
 		Target:              string(attributes.Target),
 		Device:              attributes.Device,
 	}
-	copy(info.RenamedParent[:], inode.RenamedParent)
 	if inode.Type == wire.Inode_DIRECTORY && inode.LinkCount > 0 {
 		copy(info.Parent[:], inode.Parent)
 		info.LinkCount = 2 + inode.SubdirectoryCount

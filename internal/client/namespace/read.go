@@ -50,17 +50,24 @@ func (t *Tree) GetLinkCount(ctx context.Context, id format.FileID) (uint32, erro
 	return info.LinkCount, err
 }
 
-// StatNames is Stat with RenamedParent and RemovalIndex, and without the size and generations of a regular file.
-func (t *Tree) StatNames(ctx context.Context, id format.FileID) (Info, error) {
+// NameHistory has fields of wire.Inode. RenamedParent and RemovalIndex are zero below feature level 4.
+type NameHistory struct {
+	LinkCount                 uint32
+	RenamedParent             format.FileID
+	ChangeIndex, RemovalIndex uint64
+}
+
+// GetNameHistory is not authenticated, so the caller must look RenamedParent up.
+func (t *Tree) GetNameHistory(ctx context.Context, id format.FileID) (NameHistory, error) {
 	isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel4)
 	if err != nil {
-		return Info{}, err
+		return NameHistory{}, err
 	}
 	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeUnexported: isSupported})
-	if err != nil {
-		return Info{}, err
-	}
-	return t.openChildInfo(ctx, id, view)
+	inode := view.GetInode()
+	history := NameHistory{LinkCount: inode.GetLinkCount(), ChangeIndex: inode.GetChangeIndex(), RemovalIndex: inode.GetRemovalIndex()}
+	copy(history.RenamedParent[:], inode.GetRenamedParent())
+	return history, err
 }
 
 func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {

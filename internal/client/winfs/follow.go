@@ -86,15 +86,16 @@ func (h *Handle) findEntry(ctx context.Context, n *node) (location, error) {
 	parent, name := entry.getParent(), entry.getName()
 	info, err := n.lookUpOwnEntry(ctx, entry)
 	if errors.Is(err, ntstatus.FileRenamed) {
-		switch info, err = n.inodes.StatNames(ctx, n.id); {
-		case isMissing(err), err == nil && info.LinkCount == 0:
+		var history namespace.NameHistory
+		switch history, err = n.inodes.GetNameHistory(ctx, n.id); {
+		case isMissing(err), err == nil && history.LinkCount == 0:
 			return location{}, ntstatus.FileDeleted
 		case err != nil:
 			return location{}, err
-		case info.RenamedParent == format.FileID{}, info.RemovalIndex != h.openedRemovalIndex, info.LinkCount > 1 && !info.Mode.IsDir():
+		case history.RenamedParent == format.FileID{}, history.RemovalIndex > h.lookupChangeIndex, history.LinkCount > 1:
 			return location{}, ntstatus.FileRenamed
 		}
-		parent = info.RenamedParent
+		parent, info.ChangeIndex = history.RenamedParent, history.ChangeIndex
 		name, err = n.volume.findChildName(ctx, parent, n.id)
 	}
 	if err != nil {
@@ -105,7 +106,7 @@ func (h *Handle) findEntry(ctx context.Context, n *node) (location, error) {
 		return location{}, err
 	}
 	target, err := n.volume.resolve(ctx, append(names, name))
-	if err == nil && (target.info.ChangeIndex != info.ChangeIndex && !info.Mode.IsDir() || target.getParent() != parent) {
+	if err == nil && (target.info.ChangeIndex != info.ChangeIndex && !target.info.Mode.IsDir() || target.getParent() != parent) {
 		err = errNameChanged // The name may be that of a later hard link.
 	}
 	return target, err
