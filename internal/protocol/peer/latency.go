@@ -54,6 +54,13 @@ func (l *Latency) GetHedgeDelay(initialDelay time.Duration) time.Duration {
 	return max(minHedgeDelay, 2*l.mean, min(l.mean+4*l.deviation, timing.Tick))
 }
 
+// GetMean returns the smoothed latency, or 0 before the first Record.
+func (l *Latency) GetMean() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.mean
+}
+
 // GetPeak returns the highest recent latency.
 func (l *Latency) GetPeak(now time.Time) time.Duration {
 	l.mutex.Lock()

@@ -29,6 +29,8 @@ const (
 	retryDelay = 10 * timing.Tick
 	// sizeClassCount covers reads of 1, 2-3, 4-7 ... 256 blocks, whose latencies differ too much to share an estimate.
 	sizeClassCount = 9
+	// maxBusyReadInterval is the time between reads up to which a client is expected to use more connections before they idle out.
+	maxBusyReadInterval = rpc.IdleTimeout / 16
 	// maxNearbyRoundTrip is above the shortest round trip that a client sees on a saturated local network (journal/packets.md).
 	maxNearbyRoundTrip = 2 * timing.WANRoundTrip
 )
@@ -44,6 +46,8 @@ type Client struct {
 	// latency covers the puts that reached a quorum and the successful gets.
 	latency       peer.Latency
 	readLatencies [sizeClassCount]peer.Latency
+	// lastReadTime is when the last read that is latency-bound began, in Unix nanoseconds.
+	lastReadTime atomic.Int64
 	// pendingBlockCount is the number of blocks in the puts that have not returned.
 	pendingBlockCount atomic.Int64
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.

@@ -43,9 +43,10 @@ func (c *Client) shouldForward(blockCount uint32) bool {
 }
 
 // isDirectFaster reports whether the forwarder's round trip to its peers takes longer than two more copies of the puts in flight
-// (journal/direct-puts.md). A client that is much farther from the servers than they are from each other may have a slow link.
+// (journal/direct-puts.md). A client that is much farther from the servers than they are from each other may have a slow link,
+// and one whose gets of a block are slow may have a saturated one.
 func (c *Client) isDirectFaster(serverRoundTrip time.Duration) bool {
-	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip &&
+	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip && c.readLatencies[0].GetMean() < maxNearbyRoundTrip &&
 		time.Duration(c.pendingBlockCount.Load())*extraCopiesDuration <= serverRoundTrip
 }
 

@@ -180,3 +180,24 @@ func TestPutIsDirectOnlyIfForwardingTakesLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestPutIsForwardedWhileGetsAreSlow(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.serverRoundTrip.Store(int64(roundTrip))
+		c.hasValidReceipts.Store(true)
+		c.enableForwarding(t)
+		countForwardedPuts := func(delay time.Duration) int {
+			c.net.SetFaults(simnet.Faults{MinDelay: delay})
+			for range 30 {
+				require.NoError(t, c.getBlocks(t, 0))
+			}
+			before := c.getCounts(countForwards)
+			require.NoError(t, c.putFragment(t))
+			after := c.getCounts(countForwards)
+			return after[0] + after[1] + after[2] - before[0] - before[1] - before[2]
+		}
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
+		require.Equal(t, 1, countForwardedPuts(7*time.Millisecond))
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
+	})
+}

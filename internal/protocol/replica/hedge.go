@@ -100,7 +100,7 @@ func (h *hedgedRead) Advance(ctx context.Context) {
 	}
 	next := h.targets[h.AttemptCount].server
 	hedge.Send(ctx, &h.Call, hedge.Target{Address: next.Address, Endpoint: next.endpoint, IsBorrowing: h.isBorrowing}, wire.Get, h.request)
-	if h.AttemptCount == 1 && h.isLatencyBound && h.rotation > 1 { // A program that reads only once needs no other connection.
+	if h.AttemptCount == 1 && h.isLatencyBound {
 		h.openOtherReplicas()
 	}
 	initialDelay := timing.Tick
@@ -112,8 +112,11 @@ func (h *hedgedRead) Advance(ctx context.Context) {
 }
 
 // openOtherReplicas copies the request to the current replicas that have had no call, and discards their answers. The put or get that
-// follows then finds the handshake done, and the client's access rights in the server's cache.
+// follows then finds the handshake done, and the client's access rights in the server's cache. A client that reads rarely opens none.
 func (h *hedgedRead) openOtherReplicas() {
+	if now := h.Now.UnixNano(); now-h.client.lastReadTime.Swap(now) > int64(maxBusyReadInterval) {
+		return
+	}
 	for _, target := range h.targets[1:] {
 		if s := target.server; target.penalty > peer.MaxSlowPenalty && target.rank == rankHealthy && !s.endpoint.GetHealth().HasRequest && slices.Contains(h.location.current, s) {
 			wire.Get.Start(h.client.pool, s.Address, h.request, timing.CallTimeout, func(*wire.GetResponse, error) {})

@@ -61,14 +61,16 @@ func TestReadDoesNotWaitForFirstCallOfReplica(t *testing.T) {
 		c.storeFragment(0, newBlock(0), 0, 1, 2)
 		read := func() error { return c.getBlocks(t, 0) }
 		require.NoError(t, read())
-		require.Equal(t, []int{0, 1, 0, 0, 0}, c.getCounts(countGets), "a lone read opens one connection")
+		time.Sleep(10 * time.Second)
+		require.NoError(t, read())
+		require.Equal(t, []int{0, 2, 0, 0, 0}, c.getCounts(countGets), "rare reads share one connection")
 
 		c.withLock(func() {
 			c.servers[0].firstGetLatency, c.servers[2].firstGetLatency = 500*time.Millisecond, 500*time.Millisecond
 		})
 		require.Zero(t, countSlowCalls(t, 3, read))
-		require.Equal(t, []int{1, 4, 1, 0, 0}, c.getCounts(countGets))
+		require.Equal(t, []int{1, 5, 1, 0, 0}, c.getCounts(countGets))
 		require.Zero(t, countSlowCalls(t, 3, read))
-		require.Equal(t, []int{2, 5, 2, 0, 0}, c.getCounts(countGets))
+		require.Equal(t, []int{2, 6, 2, 0, 0}, c.getCounts(countGets))
 	})
 }
