@@ -43,11 +43,15 @@ func (c *Client) shouldForward(blockCount uint32) bool {
 }
 
 // isDirectFaster reports whether the forwarder's round trip to its peers takes longer than two more copies of the puts in flight
-// (journal/direct-puts.md). A client that is much farther from the servers than they are from each other may have a slow link,
-// and one whose gets of a block are slow may have a saturated one.
+// (journal/direct-puts.md). The rate of the client's link is unknown, so only a few blocks are copied at a time.
 func (c *Client) isDirectFaster(serverRoundTrip time.Duration) bool {
-	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip && c.readLatencies[0].GetMean() < maxNearbyRoundTrip &&
-		time.Duration(c.pendingBlockCount.Load())*extraCopiesDuration <= serverRoundTrip
+	blockCount := c.pendingBlockCount.Load()
+	if blockCount > smallTransferBlocks || time.Duration(blockCount)*extraCopiesDuration > serverRoundTrip {
+		return false
+	}
+	// A client that is much farther from the servers than they are from each other may have a slow link, and one
+	// whose gets of a block are slow a saturated one.
+	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip && c.readLatencies[0].GetMean() < maxNearbyRoundTrip
 }
 
 func (c *Client) wasForwarderLate() bool {

@@ -155,8 +155,9 @@ func TestPutIsDirectOnlyIfForwardingTakesLonger(t *testing.T) {
 		"servers of an earlier release": {roundTrip, 0, 1, 1, 1},
 		"client far from the servers":   {roundTrip, roundTrip / 4, 1, 1, 1},
 		"distant client and servers":    {30 * time.Millisecond, 30 * time.Millisecond, 1, 1, 1},
-		"copies take over a round trip": {roundTrip, roundTrip, 31, 1, 1},
-		"40 puts in flight":             {roundTrip, roundTrip, 1, 40, 10},
+		"copies take over a round trip": {roundTrip / 10, roundTrip / 10, 4, 1, 1},
+		"9 blocks":                      {roundTrip, roundTrip, 9, 1, 1},
+		"40 puts in flight":             {roundTrip, roundTrip, 1, 40, 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
