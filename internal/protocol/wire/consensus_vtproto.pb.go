@@ -339,6 +339,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LedShardCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LedShardCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.HadLongOutage {
 		i--
 		if m.HadLongOutage {
@@ -2428,6 +2435,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.HadLongOutage {
 		n += 3
 	}
+	if m.LedShardCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LedShardCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4271,6 +4281,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HadLongOutage = bool(v != 0)
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedShardCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LedShardCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ import (
 const (
 	tickInterval   = timing.Tick / 2
 	heartbeatTicks = 2
-	electionTicks  = 12 // Raft draws each timeout from 12 to 23 ticks
+	electionTicks  = 12 // Raft draws each timeout from 12 to 23 ticks; succession.go replaces the first
 )
 
 // Entry describes the Raft entry that carries a batch of commands.

@@ -36,7 +36,8 @@
 // # Leadership
 //
 // One function decides when a leader hands its group over (handover.go): for a stalled disk, a stale replica of
-// group 0, a starved process, a partition from the clients, a move, or a server of a better rank. A quorum whose
+// group 0, a starved process, a partition from the clients, a move, a server of a better rank, or one with fewer shards.
+// The followers of a lost leader campaign in the order of their loads (succession.go). A quorum whose
 // leader answers late replaces it (slow_leader.go). A candidate waits up to 5 s for the votes of servers that have
 // reported slow writes (slow_vote.go). A group's timeouts grow with the round trip to its nearest quorum, and those
 // of rejoins and of queries between shards with that to the farthest metadata server (round_trip.go). Package

@@ -11,10 +11,14 @@ import (
 
 const (
 	// rebalanceTicks is how long a group's preferred leader must be healthy before it gets the group. Another server
-	// gets it from one of a worse rank after rankDelayTicks per rank.
+	// gets group 0 from one of a worse rank after rankDelayTicks per rank.
 	rebalanceTicks = 60
 	rankDelayTicks = 20
-	// firstGroupDelayTicks is added to both for group 0, whose leader counts no silence of a session below 5 s. A server that
+	// A server that leads two shards fewer gets one after evenOutTicks, and so after those that prefer it. In the first
+	// rankDelayTicks of a term, promptEvenOutTicks suffice, because the backlog of the election would fall on one server.
+	evenOutTicks       = rebalanceTicks + rankDelayTicks
+	promptEvenOutTicks = 2
+	// firstGroupDelayTicks is added to the delays for rank in group 0, whose leader counts no silence of a session below 5 s. A server that
 	// keeps failing and returning would otherwise keep every term shorter than that. It is not added after an outage
 	// of that length, because the later handover would only prolong the sessions that fall silent before it.
 	firstGroupDelayTicks = 100
@@ -52,6 +56,9 @@ type replicaHealth struct {
 	healthyTicks uint64
 	// hadLongOutage is set from when the replica has known no leader for firstGroupDelayTicks until it leads.
 	hadLongOutage bool
+	// reportedShardCount is the number of shards that the server leads, if reportsShardCount is set.
+	reportedShardCount int
+	reportsShardCount  bool
 }
 
 // leaderHealth describes a leader.
@@ -74,6 +81,8 @@ type leaderHealth struct {
 	refusesRebalancing bool
 	isFirstGroup       bool
 	ticksSinceAttempt  uint64
+	// termTicks is how long it has led.
+	termTicks uint64
 	// shardCount is the number of shards that the server leads. shardLimit is the highest such number if one server fails and
 	// the others share its shards evenly, which is the load that each is sized for.
 	shardCount, shardLimit int
@@ -133,10 +142,15 @@ var handoverReasons = []handoverReason{
 		if l.isFirstGroup && !c.hadLongOutage {
 			requiredTicks += firstGroupDelayTicks
 		}
-		// Elections, and servers that hand over at the same time, can take a leader beyond its limit.
-		isExcess := l.rank > 0 && l.shardCount > l.shardLimit && !l.isFirstGroup && c.isAssigned
-		return (c.rank < l.rank || isExcess) && !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
-			(c.rank == 0 || c.isBelowShardLimit(l)) && (c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
+		return c.rank < l.rank && (c.rank == 0 || l.isFirstGroup) && c.canRebalance(l, requiredTicks)
+	}},
+	{name: "uneven shard counts", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
+		requiredTicks := uint64(evenOutTicks)
+		if l.termTicks <= rankDelayTicks {
+			requiredTicks = promptEvenOutTicks
+		}
+		// Without its report, the count could be too low, and the shard would return.
+		return l.rank > 0 && !l.isFirstGroup && c.isAssigned && c.reportsShardCount && c.shardCount+1 < l.shardCount && c.canRebalance(l, requiredTicks)
 	}},
 }
 
@@ -162,6 +176,20 @@ func (c candidateHealth) canTakeLoad(l leaderHealth) bool {
 	return c.canLead() && c.followsClusterGroup && !c.isDistant && !c.declinesLoad && !isStarved(c.tickDelay, l.tickDelay)
 }
 
+// canRebalance reports whether the candidate is worth an election that no fault requires.
+func (c candidateHealth) canRebalance(l leaderHealth, requiredTicks uint64) bool {
+	return !l.refusesRebalancing && c.healthyTicks >= requiredTicks && c.writeTicks < fastWriteTicks && c.canTakeLoad(l) &&
+		(c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
+}
+
+// getLoadOrder puts a shard's preferred leader first, and its other servers by their numbers of shards.
+func (c candidateHealth) getLoadOrder(l leaderHealth) int {
+	if c.rank == 0 || l.isFirstGroup {
+		return 0
+	}
+	return 1 + c.shardCount
+}
+
 // selectSuccessor returns a nil reason if the leader stays. Failed attempts rotate over the candidates, because one that
 // reaches only the leader loses every election.
 func selectSuccessor(leader leaderHealth, candidates []candidateHealth) (id uint64, reason *handoverReason) {
@@ -175,7 +203,7 @@ func selectSuccessor(leader leaderHealth, candidates []candidateHealth) (id uint
 		}
 		if len(better) > 0 {
 			return slices.MinFunc(better, func(a, b candidateHealth) int {
-				return cmp.Or(cmp.Compare(a.attemptTick, b.attemptTick), cmp.Compare(a.rank, b.rank))
+				return cmp.Or(cmp.Compare(a.attemptTick, b.attemptTick), cmp.Compare(a.getLoadOrder(leader), b.getLoadOrder(leader)), cmp.Compare(a.rank, b.rank))
 			}).id, reason
 		}
 	}

@@ -21,8 +21,8 @@ const attemptMemoryTicks = 10 * rebalanceTicks
 // leadershipTransfer measures the input of selectSuccessor, and acts on its result.
 type leadershipTransfer struct {
 	group *Group
-	// healthyTickCount is replicaHealth.healthyTicks, and staleTickCount leaderHealth.staleTicks.
-	healthyTickCount, staleTickCount uint64
+	// healthyTickCount is replicaHealth.healthyTicks, staleTickCount leaderHealth.staleTicks, and termTickCount leaderHealth.termTicks.
+	healthyTickCount, staleTickCount, termTickCount uint64
 	// leaderlessTickCount is the number of consecutive ticks without a known leader.
 	leaderlessTickCount uint64
 	hadLongOutage       bool
@@ -81,6 +81,7 @@ func (t *leadershipTransfer) tick() {
 	t.staleTickCount = countIf(t.staleTickCount, g.isLeader() && g.node.isFirstGroupStale.Load())
 	// A server that is still catching up competes with a leader for its disk.
 	t.healthyTickCount = countIf(t.healthyTickCount, !g.isLeader() && !isLagging && !server.hasLaggingGroup)
+	t.termTickCount = countIf(t.termTickCount, g.isLeader())
 	t.leaderlessTickCount = countIf(t.leaderlessTickCount, g.softState.Lead == raft.None)
 	t.hadLongOutage = !g.isLeader() && (t.hadLongOutage || t.leaderlessTickCount >= firstGroupDelayTicks)
 	if g.isLeader() {
@@ -118,13 +119,14 @@ func (t *leadershipTransfer) reportHealth(m *wire.RaftMessage) {
 	n := t.group.node
 	m.Lagging, m.FollowsClusterGroup, m.HealthyTicks = t.group.health.isLagging.Load(), !n.isFirstGroupStale.Load(), t.healthyTickCount
 	m.TickDelayMicroseconds, m.DeclinesLoad = uint32(n.health.getTickDelay().Microseconds()), n.health.declinesLoad.Load()
-	m.HadLongOutage = t.hadLongOutage
+	m.HadLongOutage, m.LedShardCount = t.hadLongOutage, n.health.ledShardCount.Load()
 }
 
 func decodeHealth(m *wire.RaftMessage) replicaHealth {
 	return replicaHealth{
 		writeTicks: m.WriteTicks, isLagging: m.Lagging, followsClusterGroup: m.FollowsClusterGroup, healthyTicks: m.HealthyTicks,
 		tickDelay: time.Duration(m.TickDelayMicroseconds) * time.Microsecond, declinesLoad: m.DeclinesLoad, hadLongOutage: m.HadLongOutage,
+		reportsShardCount: m.LedShardCount != nil, reportedShardCount: int(m.GetLedShardCount()),
 	}
 }
 
@@ -156,7 +158,7 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 		rank: g.getRank(n.self), writeAge: g.writer.getWriteAge(), tickDelay: n.health.getTickDelay(),
 		staleTicks: t.staleTickCount, hasFirstGroupLeader: n.Group(0).health.hadLeaderContact.Load(), isLeaving: g.configurator.isLeaving,
 		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusalCount.Load() > 0, ticksSinceAttempt: math.MaxUint64, isFirstGroup: g.index == 0,
-		shardCount: n.health.shardCounts[n.self.name], shardLimit: n.getShardLimit(),
+		shardCount: n.health.shardCounts[n.self.name], shardLimit: n.getShardLimit(), termTicks: t.termTickCount,
 	}
 	if t.attemptTick != 0 {
 		leader.ticksSinceAttempt = g.tickCount - t.attemptTick
@@ -172,7 +174,8 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 			hasLearner = true
 		default:
 			candidate := candidateHealth{
-				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match, shardCount: n.health.shardCounts[f.name],
+				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match,
+				shardCount: max(n.health.shardCounts[f.name], f.reportedShardCount),
 				isUpToDate: progress.State == tracker.StateReplicate && progress.Match >= max(g.configurator.lastConfiguration.index, g.health.commitSamples[0]),
 				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval,
 			}

@@ -35,19 +35,26 @@ func TestSelectSuccessor(t *testing.T) {
 		{"stalled disk that a barrier needs", func(l leader, a, _ candidate) { l.writeAge, l.isAwaitingLearner, a.matchIndex = 30, true, 1 }, 0, ""},
 		{"stale group 0", func(l leader, a, _ candidate) { l.staleTicks, a.followsClusterGroup = 20, false }, 2, "stale replica of group 0"},
 		{"move", func(l leader, a, _ candidate) { l.isLeaving, a.isAssigned = true, false }, 2, "move"},
-		{"rank", func(l leader, _, _ candidate) { l.rank = 3 }, 1, "rank"},
-		{"rank after a short recovery", func(l leader, a, _ candidate) { l.rank, a.healthyTicks = 2, 19 }, 0, ""},
-		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.tickDelay = 2, slow }, 0, ""},
-		{"rank of a server at its limit", func(l leader, a, _ candidate) { l.rank, a.shardCount = 2, 3 }, 0, ""},
+		{"rank", func(l leader, _, b candidate) { l.rank, b.rank = 3, 0 }, 2, "rank"},
+		{"rank of another substitute", func(l leader, _, _ candidate) { l.rank = 3 }, 0, ""},
+		{"rank in group 0", func(l leader, a, _ candidate) { l.rank, l.isFirstGroup, a.healthyTicks = 3, true, 120 }, 1, "rank"},
+		{"rank after a short recovery", func(l leader, a, _ candidate) { l.rank, a.rank, a.healthyTicks = 2, 0, 59 }, 0, ""},
+		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.rank, a.tickDelay = 2, 0, slow }, 0, ""},
 		{"rank of a preferred server at its limit", func(l leader, a, _ candidate) { l.rank, a.rank, a.shardCount = 1, 0, 3 }, 1, "rank"},
-		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "rank"},
-		{"rank refused", func(l leader, _, _ candidate) { l.rank, l.refusesRebalancing = 3, true }, 0, ""},
+		{"rank refused", func(l leader, a, _ candidate) { l.rank, a.rank, l.refusesRebalancing = 3, 0, true }, 0, ""},
+		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "uneven shard counts"},
+		{"uneven", func(l leader, _, b candidate) { l.rank, l.shardCount, b.shardCount = 3, 4, 1 }, 2, "uneven shard counts"},
+		{"uneven by one", func(l leader, _, _ candidate) { l.rank, l.shardCount = 3, 3 }, 0, ""},
+		{"uneven at the preferred leader", func(l leader, _, _ candidate) { l.shardCount = 4 }, 0, ""},
+		{"uneven beside an older release", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.reportsShardCount = 3, 0, false }, 0, ""},
+		{"uneven after a short recovery", func(l leader, a, _ candidate) { l.rank, l.termTicks, a.shardCount, a.healthyTicks = 3, 21, 0, 79 }, 0, ""},
+		{"uneven after an election", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.healthyTicks = 3, 0, 2 }, 1, "uneven shard counts"},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64, shardCount: 2, shardLimit: 3}, make([]candidateHealth, 2)
 			for index := range candidates {
 				candidates[index] = candidateHealth{
-					replicaHealth: replicaHealth{followsClusterGroup: true, healthyTicks: 100},
+					replicaHealth: replicaHealth{followsClusterGroup: true, healthyTicks: 100, reportsShardCount: true},
 					id:            uint64(index + 1), rank: index + 1, isAssigned: true, isUpToDate: true, shardCount: 2,
 				}
 			}

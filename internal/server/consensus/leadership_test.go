@@ -70,12 +70,11 @@ func TestFollowerHoldsRequestsDuringElection(t *testing.T) {
 		require.Less(t, time.Since(start), tickInterval)
 
 		c.crash(leader)
-		start = time.Now()
 		if err := follower.AwaitLeader(t.Context()); err != nil {
 			require.ErrorAs(t, err, &redirect)
 			require.NotEqual(t, leader.name+":1", redirect.Redirect)
 		}
-		require.Greater(t, time.Since(start), electionTicks*tickInterval/2)
+		require.NotNil(t, findLeader(c.servers, 0), "AwaitLeader returned before the election")
 	})
 }
 
