@@ -9,6 +9,8 @@ import (
 const (
 	// idleRequestRate is added to each group's requests per second, so that an idle cluster spreads leaders by number.
 	idleRequestRate = 100
+	// loadInterval is the period over which load is measured.
+	loadInterval = 30 * time.Second
 	// maxLoadRatio is the most that a server's load may be after it takes a group, relative to that of the server that
 	// had it. Without this margin, noise would move leaders back and forth.
 	maxLoadRatio = 0.8
@@ -51,8 +53,35 @@ func moveLeader(topology *wire.Topology, reports Reports, requestRates map[int]f
 	return bestServers != nil
 }
 
-// MeasureRequestRates returns each group's requests per second between two sets of reports.
-func MeasureRequestRates(earlier, later Reports, elapsed time.Duration) map[int]float64 {
+// LoadMeter measures the groups' lasting loads. The zero value has no samples.
+type LoadMeter struct {
+	reports    Reports
+	reportTime time.Time
+	// rates is that of the interval that ended at reportTime, or nil.
+	rates map[int]float64
+}
+
+// RecordReports returns nil, except at the end of each loadInterval after the first. The result is then each group's
+// requests per second in the lower of the last two intervals, so that a burst moves no leader.
+func (m *LoadMeter) RecordReports(reports Reports, now time.Time) (lastingRates map[int]float64) {
+	if now.Sub(m.reportTime) < loadInterval {
+		return nil
+	}
+	previousRates := m.rates
+	if m.reports != nil {
+		m.rates = measureRequestRates(m.reports, reports, now.Sub(m.reportTime))
+	}
+	if m.reports, m.reportTime = reports, now; previousRates == nil {
+		return nil
+	}
+	for group, rate := range previousRates {
+		previousRates[group] = min(rate, m.rates[group])
+	}
+	return previousRates
+}
+
+// measureRequestRates returns each group's requests per second between two sets of reports.
+func measureRequestRates(earlier, later Reports, elapsed time.Duration) map[int]float64 {
 	rates := map[int]float64{}
 	for name, report := range later {
 		for group, status := range report.Groups {

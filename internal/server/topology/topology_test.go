@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -174,4 +175,29 @@ func TestLeadersFollowLoadButNotNoise(t *testing.T) {
 		balanceLeaders()
 	}
 	require.True(t, proto.Equal(balanced, topology))
+}
+
+func TestBurstMovesNoLeader(t *testing.T) {
+	for _, scenario := range []struct {
+		// rates has the requests per second of groups 1 and 6 in consecutive intervals.
+		rates       []uint64
+		expectsMove bool
+	}{
+		{[]uint64{20_000, 0, 20_000, 0}, false},
+		{[]uint64{0, 20_000, 20_000}, true},
+	} {
+		topology := New(newNames(5), 10, 5)
+		initial, meter, now := proto.CloneOf(topology), &LoadMeter{}, time.Now()
+		var requestCount uint64
+		for _, rate := range append([]uint64{0}, scenario.rates...) {
+			requestCount, now = requestCount+rate*uint64(loadInterval/time.Second), now.Add(loadInterval)
+			reports := newReports(topology)
+			groups := reports[initial.Groups[1].Servers[0]].Groups
+			groups[1].RequestCount, groups[6].RequestCount = requestCount, requestCount
+			if rates := meter.RecordReports(reports, now); rates != nil {
+				BalanceLeaders(topology, reports, rates)
+			}
+		}
+		require.Equal(t, scenario.expectsMove, !proto.Equal(initial, topology), "rates %v", scenario.rates)
+	}
 }

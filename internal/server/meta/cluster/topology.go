@@ -19,12 +19,8 @@ import (
 // The leader of the cluster group keeps the topology: it admits, drains and removes metadata servers, and plans
 // where the Raft groups go. The groups then move by themselves; see package consensus.
 
-const (
-	// planningInterval is the period at which the metadata servers are polled, and the time that each has to answer.
-	planningInterval = time.Second
-	// leaderBalanceInterval is the period over which load is measured.
-	leaderBalanceInterval = 30 * time.Second
-)
+// planningInterval is the period at which the metadata servers are polled, and the time that each has to answer.
+const planningInterval = time.Second
 
 func (s *service) queryMetaServers(ctx context.Context) topology.Reports {
 	ctx, cancel := context.WithTimeout(ctx, planningInterval)
@@ -34,20 +30,13 @@ func (s *service) queryMetaServers(ctx context.Context) topology.Reports {
 
 // maintainTopology ends and starts moves, and spreads the leaders, until the term ends.
 func (s *service) maintainTopology(ctx context.Context) {
-	var loadReports topology.Reports
-	var loadTime time.Time
+	var load topology.LoadMeter
 	for range periodic.Ticks(ctx, planningInterval) {
 		if s.features.CheckMinLevel() != nil {
 			continue
 		}
 		reports := s.queryMetaServers(ctx)
-		var requestRates map[int]float64
-		if elapsed := time.Since(loadTime); elapsed >= leaderBalanceInterval {
-			if loadReports != nil {
-				requestRates = topology.MeasureRequestRates(loadReports, reports, elapsed)
-			}
-			loadReports, loadTime = reports, time.Now()
-		}
+		requestRates := load.RecordReports(reports, time.Now())
 		err := s.node.UpdateTopology(ctx, rpc.NoMutation, func(next *wire.Topology) error {
 			s.node.RecordMovedAddresses(next)
 			if topology.Advance(next, reports); requestRates != nil {
