@@ -14,9 +14,8 @@ const (
 	// gets group 0 from one of a worse rank after rankDelayTicks per rank.
 	rebalanceTicks = 60
 	rankDelayTicks = 20
-	// A server that leads two shards fewer gets one after evenOutTicks, and so after those that prefer it. In the first
+	// A server that leads two shards fewer gets one after rebalanceTicks too. In the first
 	// rankDelayTicks of a term, promptEvenOutTicks suffice, because the backlog of the election would fall on one server.
-	evenOutTicks       = rebalanceTicks + rankDelayTicks
 	promptEvenOutTicks = 2
 	// firstGroupDelayTicks is added to the delays for rank in group 0, whose leader counts no silence of a session below 5 s. A server that
 	// keeps failing and returning would otherwise keep every term shorter than that. It is not added after an outage
@@ -101,8 +100,8 @@ type candidateHealth struct {
 	isDistant bool
 	// attemptTick is when it was last chosen, or 0 if that is long ago.
 	attemptTick uint64
-	// shardCount is the number of shards that its server leads or is being handed.
-	shardCount int
+	// shardCount is the number of shards that its server leads or is being handed. preferredCount is the number that prefer it.
+	shardCount, preferredCount int
 }
 
 // handoverReason is a reason for a handover, with the candidates that it applies to.
@@ -145,12 +144,14 @@ var handoverReasons = []handoverReason{
 		return c.rank < l.rank && (c.rank == 0 || l.isFirstGroup) && c.canRebalance(l, requiredTicks)
 	}},
 	{name: "uneven shard counts", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
-		requiredTicks := uint64(evenOutTicks)
+		requiredTicks := uint64(rebalanceTicks)
 		if l.termTicks <= rankDelayTicks {
 			requiredTicks = promptEvenOutTicks
 		}
-		// Without its report, the count could be too low, and the shard would return.
-		return l.rank > 0 && !l.isFirstGroup && c.isAssigned && c.reportsShardCount && c.shardCount+1 < l.shardCount && c.canRebalance(l, requiredTicks)
+		// Without its report, the count could be too low, and the shard would return. A server that recovers gets its
+		// preferred shards, from other leaders and at the same time.
+		isUneven := c.reportsShardCount && max(c.shardCount, c.preferredCount)+1 < l.shardCount
+		return l.rank > 0 && !l.isFirstGroup && c.isAssigned && isUneven && c.canRebalance(l, requiredTicks)
 	}},
 }
 

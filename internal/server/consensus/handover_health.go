@@ -40,12 +40,17 @@ type leadershipTransfer struct {
 // no lock. No other handover is affected.
 func (g *Group) AddTakeoverRefusals(delta int64) { g.transfer.refusalCount.Add(delta) }
 
-// countLedShards fills serverHealth.shardCounts. A shard without a replica here counts for its preferred leader.
+// countLedShards fills serverHealth.shardCounts and preferredCounts. A shard without a replica here counts for its preferred leader.
 func (n *Node) countLedShards() {
 	counts, topology := n.health.shardCounts, n.GetTopology()
 	clear(counts)
+	clear(n.health.preferredCounts)
 	for _, g := range n.getGroups() {
-		switch servers := getAssignment(topology, g.index).GetServers(); {
+		servers := getAssignment(topology, g.index).GetServers()
+		if g.index != 0 && len(servers) > 0 {
+			n.health.preferredCounts[servers[0]]++
+		}
+		switch {
 		case g.index == 0:
 		case g.replica.isHeld.Load() && g.transfer.expectedLeader != nil:
 			counts[g.transfer.expectedLeader.name]++
@@ -175,7 +180,7 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 		default:
 			candidate := candidateHealth{
 				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match,
-				shardCount: max(n.health.shardCounts[f.name], f.reportedShardCount),
+				shardCount: max(n.health.shardCounts[f.name], f.reportedShardCount), preferredCount: n.health.preferredCounts[f.name],
 				isUpToDate: progress.State == tracker.StateReplicate && progress.Match >= max(g.configurator.lastConfiguration.index, g.health.commitSamples[0]),
 				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval,
 			}

@@ -45,9 +45,10 @@ func TestSelectSuccessor(t *testing.T) {
 		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "uneven shard counts"},
 		{"uneven", func(l leader, _, b candidate) { l.rank, l.shardCount, b.shardCount = 3, 4, 1 }, 2, "uneven shard counts"},
 		{"uneven by one", func(l leader, _, _ candidate) { l.rank, l.shardCount = 3, 3 }, 0, ""},
+		{"uneven until other shards return", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount, a.preferredCount = 3, 3, 0, 2 }, 0, ""},
 		{"uneven at the preferred leader", func(l leader, _, _ candidate) { l.shardCount = 4 }, 0, ""},
 		{"uneven beside an older release", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.reportsShardCount = 3, 0, false }, 0, ""},
-		{"uneven after a short recovery", func(l leader, a, _ candidate) { l.rank, l.termTicks, a.shardCount, a.healthyTicks = 3, 21, 0, 79 }, 0, ""},
+		{"uneven after a short recovery", func(l leader, a, _ candidate) { l.rank, l.termTicks, a.shardCount, a.healthyTicks = 3, 21, 0, 59 }, 0, ""},
 		{"uneven after an election", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.healthyTicks = 3, 0, 2 }, 1, "uneven shard counts"},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {

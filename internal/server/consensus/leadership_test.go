@@ -56,6 +56,14 @@ func TestStarvedServersOverloadNoOther(t *testing.T) {
 		require.Equal(t, 3, counts[4], "shards per server: %v", counts)
 		counts = countShards(0, 20, 20, 0, 0)
 		require.Equal(t, []int{3, 0, 0, 3, 3}, counts)
+
+		// Every leader finds the recovered server without a shard at the same time.
+		for range 2 * minCooldown / tickInterval {
+			c.servers[2].node.Load().health.tickDelay.Store(20 * int64(time.Millisecond))
+			time.Sleep(tickInterval / 2)
+			require.LessOrEqual(t, *c.servers[1].node.Load().health.ledShardCount.Load(), uint32(2))
+		}
+		require.Equal(t, 2, countShards(0, 0, 20, 0, 0)[1])
 	})
 }
 

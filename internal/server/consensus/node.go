@@ -75,7 +75,7 @@ func Start(config Config) (*Node, error) {
 		logger:         config.Logger,
 		rejoin:         rejoinState{wake: newSignal()},
 		prerequisites:  prerequisiteState{missing: make(chan missingPrerequisite)},
-		health:         serverHealth{shardCounts: map[string]int{}},
+		health:         serverHealth{shardCounts: map[string]int{}, preferredCounts: map[string]int{}},
 		directoryLock:  make(chan struct{}, 1),
 		segmentWritten: newSignal(),
 		failed:         make(chan error, 1),
