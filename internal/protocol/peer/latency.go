@@ -54,7 +54,7 @@ func (l *Latency) GetHedgeDelay(initialDelay time.Duration) time.Duration {
 	return max(minHedgeDelay, 2*l.mean, min(l.mean+4*l.deviation, timing.Tick))
 }
 
-// GetMean returns 0 before the first Record.
+// GetMean returns the smoothed latency, or 0 before the first Record.
 func (l *Latency) GetMean() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

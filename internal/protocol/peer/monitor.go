@@ -23,9 +23,11 @@ const (
 // Monitor is the state machine of one connection. Its owner reports what it sends and receives, and calls
 // RecordTick every timing.Tick while that asks for it. It is safe for concurrent use.
 type Monitor struct {
-	// GetHealth reads only the first three fields. lateTime is nil until RecordLateness.
-	dialTime time.Time
-	lateTime atomic.Pointer[time.Time]
+	// GetHealth reads only the fields up to isUnresponsive. lateTime is nil until RecordLateness.
+	dialTime                time.Time
+	lateTime                atomic.Pointer[time.Time]
+	slowDuration            atomic.Int64
+	hasRequest, hasResponse atomic.Bool
 	// Other Monitors of the Link read these two without the mutex.
 	isUnresponsive    atomic.Bool
 	shortestRoundTrip atomic.Int64
@@ -69,7 +71,10 @@ func (m *Monitor) Initialize(link *Link, now time.Time, isRedial bool) {
 
 // GetHealth takes no lock.
 func (m *Monitor) GetHealth() Health {
-	health := Health{Unresponsive: m.isUnresponsive.Load(), DialTime: m.dialTime, IsEstablished: m.shortestRoundTrip.Load() != 0}
+	health := Health{
+		Unresponsive: m.isUnresponsive.Load(), HasRequest: m.hasRequest.Load(), HasResponse: m.hasResponse.Load(),
+		slowDuration: time.Duration(m.slowDuration.Load()), DialTime: m.dialTime,
+	}
 	if lateTime := m.lateTime.Load(); lateTime != nil {
 		health.LateTime = *lateTime
 	}
@@ -122,10 +127,19 @@ func (m *Monitor) RecordFailure() {
 // RecordLateness sets Status.LateTime.
 func (m *Monitor) RecordLateness(now time.Time) { m.lateTime.Store(&now) }
 
+// RecordSlowAnswer takes the latency of a call that took longer than other servers need. It extends Health.GetSlowPenalty.
+func (m *Monitor) RecordSlowAnswer(now time.Time, latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	duration := now.Sub(m.dialTime) + min(slowPenaltyFactor*latency, MaxSlowPenalty)
+	m.slowDuration.Store(max(m.slowDuration.Load(), int64(duration)))
+}
+
 // RecordRequest precedes the sending of a request of requestSize bytes.
 func (m *Monitor) RecordRequest(now time.Time, methodID uint16, requestSize int32) Call {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasRequest.Store(true)
 	m.lastCallTick = m.tickCount
 	if requestSize >= MinBulkSize {
 		m.bulkRequestTime = now.Add(1)
@@ -153,6 +167,7 @@ func (m *Monitor) RecordRead(now time.Time, size int, isBulk bool) {
 func (m *Monitor) RecordResponse(now time.Time, call Call) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.hasResponse.Store(true)
 	duration := max(now.Sub(call.SendTime), 1)
 	m.recordDistanceLocked(duration)
 	m.status.RoundTrip = min(m.status.RoundTrip, duration) // The last ping may have met a queue that is long gone.

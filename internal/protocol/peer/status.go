@@ -11,14 +11,22 @@ const (
 	maxHoldDuration = timing.CallTimeout - maxSlowThreshold
 	// latePenalty is how long a server that was late is avoided.
 	latePenalty = 10 * timing.Tick
+	// A server whose answer was slow is avoided for slowPenaltyFactor times that latency. That bounds the share of a
+	// caller's time that goes to finding it slow again.
+	slowPenaltyFactor = 500
+	// MaxSlowPenalty bounds how long a server that has recovered is still avoided.
+	MaxSlowPenalty = 300 * timing.Tick
 )
 
 // Health is the part of a Status by which callers choose among servers.
 type Health struct {
 	// Unresponsive is set if the server has left a ping unanswered, or if the last connection failed
 	// and no new one has been established.
-	Unresponsive  bool
-	IsEstablished bool
+	Unresponsive bool
+	// HasRequest is set once the current connection has had a call, and HasResponse once the server has answered one.
+	HasRequest, HasResponse bool
+	// slowDuration is the time from DialTime until which other servers are preferred because of a slow answer.
+	slowDuration time.Duration
 	// LateTime is when a caller last turned to other servers because this one was late, or zero.
 	LateTime time.Time
 	// DialTime is when the current connection was begun.
@@ -61,6 +69,14 @@ func (s Status) GetProgressTime(sendTime time.Time) time.Time {
 
 // WasLate reports whether other servers are preferred because of LateTime.
 func (h Health) WasLate(now time.Time) bool { return now.Before(h.LateTime.Add(latePenalty)) }
+
+// GetSlowPenalty returns for how much longer other servers are preferred because of Monitor.RecordSlowAnswer.
+func (h Health) GetSlowPenalty(now time.Time) time.Duration {
+	if h.slowDuration == 0 {
+		return 0
+	}
+	return max(h.slowDuration-now.Sub(h.DialTime), 0)
+}
 
 // IsUploading reports whether a large request that was sent at sendTime may still be crossing a slow link.
 func (s Status) IsUploading(schedule *timing.Schedule, sendTime time.Time) bool {

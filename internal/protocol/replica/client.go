@@ -1,15 +1,14 @@
 // Package replica writes fragments to, and reads them from, the storage servers of a placement group.
 //
 // A put succeeds only when two distinct servers of the group, in one placement map, have confirmed it.
-// A read returns only data that the caller's check has accepted. Most fragments are uploaded to one server,
-// which forwards them (forward.go). One dead or hung server delays a put by about 200 ms, and a read by
+// A read returns only data that the caller's check has accepted. A fragment is uploaded to all three servers, or to one
+// that forwards it (forward.go). One dead or hung server delays a forwarded put by about 200 ms, and a read by
 // the hedge delay. No volume key is needed here.
 package replica
 
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,10 @@ const (
 	retryDelay = 10 * timing.Tick
 	// sizeClassCount covers reads of 1, 2-3, 4-7 ... 256 blocks, whose latencies differ too much to share an estimate.
 	sizeClassCount = 9
+	// maxBusyReadInterval is the time between reads up to which a client is expected to use more connections before they idle out.
+	maxBusyReadInterval = rpc.IdleTimeout / 16
+	// maxNearbyRoundTrip is above the shortest round trip that a client sees on a saturated local network (journal/packets.md).
+	maxNearbyRoundTrip = 2 * timing.WANRoundTrip
 )
 
 // Client is safe for concurrent use. It has no goroutines, so it needs no Close.
@@ -39,10 +42,14 @@ type Client struct {
 	// placement is never nil. The mutex orders its changes.
 	placement atomic.Pointer[placementTable]
 	// rotation spreads reads and forwarded puts over equally ranked replicas.
-	rotation, callCount, openIndex atomic.Uint32
+	rotation atomic.Uint32
 	// latency covers the puts that reached a quorum and the successful gets.
-	latency, putLatency peer.Latency
-	readLatencies       [sizeClassCount]peer.Latency
+	latency       peer.Latency
+	readLatencies [sizeClassCount]peer.Latency
+	// lastReadTime is when the last read that is latency-bound began, in Unix nanoseconds.
+	lastReadTime atomic.Int64
+	// pendingBlockCount is the number of blocks in the puts that have not returned.
+	pendingBlockCount atomic.Int64
 	// lateForwarderTime is when a forwarded put last missed its quorum, or nil.
 	lateForwarderTime atomic.Pointer[time.Time]
 
@@ -53,7 +60,6 @@ type Client struct {
 // New returns a Client that takes placement maps from meta.
 func New(pool *rpc.Pool, meta *metaclient.Client) *Client {
 	c := &Client{pool: pool, meta: meta}
-	c.openIndex.Store(rand.Uint32N(1 << 20))
 	c.placement.Store(new(placementTable))
 	return c
 }
@@ -63,6 +69,8 @@ func (c *Client) GetSlowThreshold() time.Duration { return c.latency.GetSlowThre
 
 // IsCongested reports whether a recent put or get was slow.
 func (c *Client) IsCongested() bool { return c.latency.GetPeak(time.Now()) > maxForwardingLatency }
+
+func (c *Client) isNearby() bool { return c.pool.GetShortestRoundTrip() < maxNearbyRoundTrip }
 
 // IsCutOff reports whether too few of a range's servers are responsive for a put.
 func (c *Client) IsCutOff(ctx context.Context, blocks *wire.FragmentRange) bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/receipt"
 	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -33,6 +34,10 @@ type fakeCluster struct {
 	client *replica.Client
 	// hasReceiptKeys enables forwarding. Without it, the servers refuse GetReceiptKey and all puts are direct.
 	hasReceiptKeys atomic.Bool
+	// hasValidReceipts makes a put with forwards succeed with the receipts of its peers. Nothing is forwarded.
+	hasValidReceipts atomic.Bool
+	// serverRoundTrip is reported with the receipt keys.
+	serverRoundTrip atomic.Int64
 
 	mutex     sync.Mutex
 	placement *wire.PlacementMap
@@ -45,6 +50,8 @@ type fakeStorage struct {
 	putErr    error
 	// putLatency delays the reply to a successful put.
 	putLatency time.Duration
+	// getLatency delays the reply to a successful get, and firstGetLatency that to the first in addition.
+	getLatency, firstGetLatency time.Duration
 	// stalled makes the server answer pings but no request.
 	stalled                                       bool
 	putCount, getCount, reportCount, forwardCount int
@@ -89,7 +96,7 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeSt
 			reply(nil, errcode.Overloaded)
 			return
 		}
-		reply(&wire.ReceiptKey{Key: []byte(name)}, nil)
+		reply(&wire.ReceiptKey{Key: []byte(name), ServerRoundTrip: uint64(c.serverRoundTrip.Load())}, nil)
 	})
 	s.fragments = map[uint64][]byte{}
 	wire.Put.HandleInline(server, func(_ rpc.Peer, request *wire.PutRequest, reply func(*wire.PutResponse, error)) {
@@ -109,7 +116,13 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeSt
 			reply(nil, errcode.StalePlacement)
 		default:
 			s.fragments[request.Range.FirstBlock] = request.SealedBlocks
-			time.AfterFunc(s.putLatency, func() { reply(nil, nil) })
+			response := &wire.PutResponse{}
+			for _, forward := range request.Forwards {
+				if c.hasValidReceipts.Load() {
+					response.Forwards = append(response.Forwards, &wire.ForwardResult{Receipt: receipt.Key(forward.Server).ComputeReceipt(forward.Authenticator)})
+				}
+			}
+			time.AfterFunc(s.putLatency, func() { reply(response, nil) })
 		}
 	})
 	wire.Get.HandleInline(server, func(_ rpc.Peer, request *wire.GetRequest, reply func(*wire.GetResponse, error)) {
@@ -126,7 +139,8 @@ func (c *fakeCluster) registerStorage(server *rpc.Server, name string, s *fakeSt
 			}
 			response.SealedBlocks = append(response.SealedBlocks, s.fragments[blocks.FirstBlock]...)
 		}
-		reply(response, nil)
+		time.AfterFunc(s.getLatency+s.firstGetLatency, func() { reply(response, nil) })
+		s.firstGetLatency = 0
 	})
 	wire.ReportDamage.HandleInline(server, func(_ rpc.Peer, _ *wire.ReportDamageRequest, reply func(*wire.Empty, error)) {
 		c.withLock(func() { s.reportCount++ })
@@ -161,6 +175,7 @@ func (c *fakeCluster) getCounts(selectCount func(*fakeStorage) int) (counts []in
 }
 
 func countFragments(s *fakeStorage) int { return len(s.fragments) }
+func countGets(s *fakeStorage) int      { return s.getCount }
 func countReports(s *fakeStorage) int   { return s.reportCount }
 
 func (c *fakeCluster) storeFragment(firstBlock uint64, data []byte, serverIndices ...int) {
@@ -240,10 +255,14 @@ func TestHealthyReadsAreSpreadAndNotHedged(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.net.SetFaults(simnet.Faults{MinDelay: 20 * time.Millisecond, MaxDelay: 25 * time.Millisecond})
 		c.storeFragment(0, newBlock(0), 0, 1, 2)
+		for range 3 { // They open the connections.
+			require.NoError(t, c.getBlocks(t, 0))
+		}
+		c.withLock(func() { c.servers[0].getCount, c.servers[1].getCount, c.servers[2].getCount = 0, 0, 0 })
 		for range 300 {
 			require.NoError(t, c.getBlocks(t, 0))
 		}
-		require.Equal(t, []int{100, 100, 100, 0, 0}, c.getCounts(func(s *fakeStorage) int { return s.getCount }))
+		require.Equal(t, []int{100, 100, 100, 0, 0}, c.getCounts(countGets))
 	})
 }
 

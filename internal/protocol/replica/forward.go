@@ -16,8 +16,12 @@ import (
 )
 
 const (
+	// smallTransferBlocks is the size up to which a needless copy of a put or get costs little.
+	smallTransferBlocks = peer.SampleSize / format.BlockSize
 	// largeTransferBlocks is the size from which the time of a put or get follows its bytes, and not its messages.
 	largeTransferBlocks = 32
+	// extraCopiesDuration is the time that two more copies of a block take on a link of 1 Gbit/s.
+	extraCopiesDuration = 2 * format.SealedBlockSize * 8 * time.Nanosecond
 	// maxForwardingLatency is the recent peak latency above which small puts are not forwarded.
 	maxForwardingLatency = peer.MaxLANUploadAge - timing.ProbeInterval
 	// lateForwarderPeriod is how long a late forwarder counts as a sign of congested servers.
@@ -34,11 +38,20 @@ func (c *Client) shouldForward(blockCount uint32) bool {
 	if blockCount >= largeTransferBlocks {
 		return c.meta.IsOnWAN()
 	}
-	if xPut == "direct" && !c.meta.IsOnWAN() {
-		return false
-	}
 	// The latency of a client on a WAN may be that of its own link, unless a forwarder has held a put.
 	return !c.IsCongested() || c.meta.IsOnWAN() && !c.wasForwarderLate()
+}
+
+// isDirectFaster reports whether the forwarder's round trip to its peers takes longer than two more copies of the puts in flight
+// (journal/direct-puts.md). The rate of the client's link is unknown, so only a few blocks are copied at a time.
+func (c *Client) isDirectFaster(serverRoundTrip time.Duration) bool {
+	blockCount := c.pendingBlockCount.Load()
+	if blockCount > smallTransferBlocks || time.Duration(blockCount)*extraCopiesDuration > serverRoundTrip {
+		return false
+	}
+	// A client that is much farther from the servers than they are from each other may have a slow link, and one
+	// whose gets of a block are slow a saturated one.
+	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip && c.readLatencies[0].GetMean() < maxNearbyRoundTrip
 }
 
 func (c *Client) wasForwarderLate() bool {
@@ -48,40 +61,28 @@ func (c *Client) wasForwarderLate() bool {
 
 // isCopyExpensive reports whether a needless copy of the fragment can cost more than a round trip that avoids it.
 func (p *quorumPut) isCopyExpensive() bool {
-	return p.request.Range.BlockCount > peer.SampleSize/format.BlockSize && p.client.meta.IsOnWAN()
+	return p.request.Range.BlockCount > smallTransferBlocks && p.client.meta.IsOnWAN()
 }
 
 // forwardedPut is an upload to one server, the forwarder, which sends the fragment to its peers and returns their receipts.
 type forwardedPut struct {
-	forwarderIndex       int
-	peerIndices          []int
-	keys                 groupKeys
-	expectedReceipts     [replicaCount][]byte
-	isAnswered, isHybrid bool
-	upload               peer.Upload
-	intervalEndTime      time.Time
+	forwarderIndex   int
+	peerIndices      []int
+	keys             groupKeys
+	expectedReceipts [replicaCount][]byte
+	isAnswered       bool
+	upload           peer.Upload
+	intervalEndTime  time.Time
 }
 
 // beginForwarding ends stageKeys. The servers without a key get the fragment directly.
 func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 	forwarderIndex, peerIndices := p.selectForwarder(keys)
-	if forwarderIndex < 0 || len(peerIndices) == 0 {
+	if forwarderIndex < 0 || len(peerIndices) == 0 || p.client.isDirectFaster(keys[forwarderIndex].serverRoundTrip) {
 		p.stage = stageDirect
 		return
 	}
-	isHybrid := xPut == "hybrid" && !p.client.meta.IsOnWAN()
-	if isHybrid && len(peerIndices) < 2 {
-		p.stage = stageDirect
-		return
-	}
-	if isHybrid {
-		if p.location.current[peerIndices[0]].getRank(p.Now) > p.location.current[peerIndices[1]].getRank(p.Now) {
-			peerIndices = peerIndices[:1]
-		} else {
-			peerIndices = peerIndices[1:]
-		}
-	}
-	f := &forwardedPut{isHybrid: isHybrid, forwarderIndex: forwarderIndex, peerIndices: peerIndices, keys: keys}
+	f := &forwardedPut{forwarderIndex: forwarderIndex, peerIndices: peerIndices, keys: keys}
 	request, digest := receipt.CopyPut(p.request), []byte(nil)
 	if p.client.meta.GetCachedCluster().GetPlacement().GetFeatureLevel() < format.FeatureLevel3 {
 		digest = receipt.HashPut(request)
@@ -98,9 +99,6 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 		f.expectedReceipts[index] = key.ComputeReceipt(authenticator)
 		request.Forwards = append(request.Forwards, &wire.PutForward{Server: p.location.current[index].Name, Authenticator: authenticator})
 	}
-	if isHybrid {
-		request.Forwards[0].Server = "!" + request.Forwards[0].Server
-	}
 	p.stage, p.forwarded, p.forwardCount = stageForwarding, f, p.forwardCount+1
 	p.sendRequest(ctx, forwarderIndex, request, f)
 	p.sendToRemaining(ctx, peerIndices)
@@ -110,9 +108,6 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 		copySize = quorumSize * len(request.SealedBlocks)
 	}
 	f.upload, f.intervalEndTime = peer.NewUpload(now, p.getStatus(forwarderIndex), copySize), now.Add(timing.ProbeInterval)
-	if isHybrid {
-		f.intervalEndTime = now.Add(p.client.latency.GetHedgeDelay(timing.ProbeInterval))
-	}
 	p.WakeAt(f.intervalEndTime)
 }
 
@@ -120,13 +115,13 @@ func (p *quorumPut) beginForwarding(ctx context.Context, keys groupKeys) {
 // A put that follows the read of its base prefers the same server, and so carries the TCP acknowledgement of that read.
 func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerIndices []int) {
 	forwarderIndex, peerIndices = -1, make([]int, 0, replicaCount)
-	rotation := int((p.client.rotation.Add(1) - 1) % replicaCount)
-	for offset := range replicaCount {
-		switch index := (rotation + offset) % replicaCount; {
+	var ranked [replicaCount]readTarget
+	for _, target := range (location{current: p.location.current}).rankReplicas(ranked[:0], p.client.rotation.Add(1)-1, p.isLatencyBound) {
+		switch index := slices.Index(p.location.current, target.server); {
 		case keys[index].key == nil:
-		case forwarderIndex < 0 && p.location.current[index].isHealthy(p.Now):
+		case forwarderIndex < 0 && target.rank == rankHealthy:
 			forwarderIndex = index
-		case !p.location.current[index].Down:
+		case !target.server.Down:
 			peerIndices = append(peerIndices, index)
 		}
 	}
@@ -138,6 +133,7 @@ func (p *quorumPut) selectForwarder(keys groupKeys) (forwarderIndex int, peerInd
 
 // recordForwarded takes a forwarder's answer, and returns the indices of the peers that it reports as failed.
 func (p *quorumPut) recordForwarded(f *forwardedPut, attempt *hedge.Attempt, response *wire.PutResponse) (failedIndices []int) {
+	p.recordLatency(f.forwarderIndex, attempt)
 	results := response.GetForwards()
 	for resultIndex, result := range results[:min(len(results), len(f.peerIndices))] {
 		if index := f.peerIndices[resultIndex]; hmac.Equal(result.Receipt, f.expectedReceipts[index]) {
@@ -162,12 +158,6 @@ func (p *quorumPut) forgetSend(index int) { p.targets[index].sendTime = time.Tim
 // watchForwarder ends stageForwarding once the forwarder has answered without a quorum, or is late.
 func (p *quorumPut) watchForwarder(ctx context.Context) {
 	f := p.forwarded
-	if f.isHybrid {
-		if p.IsDue(f.intervalEndTime) {
-			p.stage = stageDirect
-		}
-		return
-	}
 	if f.isAnswered {
 		p.endForwarding()
 		return
@@ -190,7 +180,7 @@ func (p *quorumPut) watchForwarder(ctx context.Context) {
 // isSmallUploadLate needs no evidence of a fault, because the copies of a few blocks cost little on a LAN. A caller can wait for
 // several puts in a row, such as two batches of a combiner.
 func (p *quorumPut) isSmallUploadLate() bool {
-	return p.request.Range.BlockCount <= peer.SampleSize/format.BlockSize && !p.client.meta.IsOnWAN() &&
+	return p.request.Range.BlockCount <= smallTransferBlocks && !p.client.meta.IsOnWAN() &&
 		p.forwarded.upload.GetAge() >= 2*p.client.latency.GetHedgeDelay(peer.MaxLANUploadAge)
 }
 

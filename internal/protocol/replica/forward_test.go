@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -140,4 +143,62 @@ func TestForwardingPausesWhileServersAreCongested(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPutIsDirectOnlyIfForwardingTakesLonger(t *testing.T) {
+	for name, test := range map[string]struct {
+		clientRoundTrip, serverRoundTrip time.Duration
+		blockCount, putCount             int
+		expectedForwardCount             int
+	}{
+		"client among the servers":      {roundTrip, roundTrip, 1, 1, 0},
+		"servers of an earlier release": {roundTrip, 0, 1, 1, 1},
+		"client far from the servers":   {roundTrip, roundTrip / 4, 1, 1, 1},
+		"distant client and servers":    {30 * time.Millisecond, 30 * time.Millisecond, 1, 1, 1},
+		"copies take over a round trip": {roundTrip / 10, roundTrip / 10, 4, 1, 1},
+		"9 blocks":                      {roundTrip, roundTrip, 9, 1, 1},
+		"40 puts in flight":             {roundTrip, roundTrip, 1, 40, 32},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				c.net.SetFaults(simnet.Faults{MinDelay: test.clientRoundTrip / 2})
+				c.net.ResetConnections("client")
+				c.serverRoundTrip.Store(int64(test.serverRoundTrip))
+				c.enableForwarding(t)
+				var puts sync.WaitGroup
+				for range test.putCount {
+					puts.Go(func() {
+						request := &wire.PutRequest{Range: newRange(0, test.blockCount), SealedBlocks: make([]byte, test.blockCount*format.SealedBlockSize)}
+						_, err := c.client.Put(newContext(t), request)
+						assert.NoError(t, err)
+					})
+					synctest.Wait()
+				}
+				puts.Wait()
+				counts := c.getCounts(countForwards)
+				require.Equal(t, test.expectedForwardCount, counts[0]+counts[1]+counts[2])
+			})
+		})
+	}
+}
+
+func TestPutIsForwardedWhileGetsAreSlow(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.serverRoundTrip.Store(int64(roundTrip))
+		c.hasValidReceipts.Store(true)
+		c.enableForwarding(t)
+		countForwardedPuts := func(delay time.Duration) int {
+			c.net.SetFaults(simnet.Faults{MinDelay: delay})
+			for range 30 {
+				require.NoError(t, c.getBlocks(t, 0))
+			}
+			before := c.getCounts(countForwards)
+			require.NoError(t, c.putFragment(t))
+			after := c.getCounts(countForwards)
+			return after[0] + after[1] + after[2] - before[0] - before[1] - before[2]
+		}
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
+		require.Equal(t, 1, countForwardedPuts(7*time.Millisecond))
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
+	})
 }

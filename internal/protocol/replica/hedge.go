@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ import (
 type readTarget struct {
 	server   *server
 	rank     int
+	penalty  time.Duration
 	sendTime time.Time
 	// priorBytes is the server's ReceivedBytes at the start of a large read.
 	priorBytes int64
@@ -34,9 +36,10 @@ type readTarget struct {
 type hedgedRead struct {
 	hedge.Call
 	reader
-	request    *wire.GetRequest
-	blockCount int
-	verify     func([]byte) error
+	request        *wire.GetRequest
+	blockCount     int
+	isLatencyBound bool
+	verify         func([]byte) error
 	// targets is in the order of the attempts.
 	targets      []readTarget
 	nextSendTime time.Time
@@ -51,7 +54,8 @@ var hedgedReadPool = sync.Pool{New: func() any { return new(hedgedRead) }}
 func (r *reader) newHedgedRead(request *wire.GetRequest) *hedgedRead {
 	h := hedgedReadPool.Get().(*hedgedRead)
 	h.reader, h.request, h.blockCount = *r, request, countBlocks(request.Ranges)
-	if h.targets = r.location.rankReplicas(h.usualTargets[:0], r.rotation); h.isLarge() {
+	h.isLatencyBound = r.client.isLatencyBound(h.blockCount)
+	if h.targets = r.location.rankReplicas(h.usualTargets[:0], r.rotation, h.isLatencyBound); h.isLarge() {
 		for index, target := range h.targets {
 			h.targets[index].priorBytes = target.server.endpoint.GetStatus().ReceivedBytes
 		}
@@ -96,21 +100,35 @@ func (h *hedgedRead) Advance(ctx context.Context) {
 	}
 	next := h.targets[h.AttemptCount].server
 	hedge.Send(ctx, &h.Call, hedge.Target{Address: next.Address, Endpoint: next.endpoint, IsBorrowing: h.isBorrowing}, wire.Get, h.request)
+	if h.AttemptCount == 1 && h.isLatencyBound {
+		h.openOtherReplicas()
+	}
 	initialDelay := timing.Tick
 	if h.isLarge() { // The first bytes follow a handshake, and a needless copy is expensive.
 		initialDelay += 4 * h.client.pool.GetShortestRoundTrip()
 	}
-	if h.AttemptCount == 1 {
-		h.client.connectAhead(h.location)
-	}
 	h.targets[h.AttemptCount-1].sendTime, h.nextSendTime = h.Now, h.Now.Add(h.getLatency().GetHedgeDelay(initialDelay))
 	h.WakeAt(h.nextSendTime)
+}
+
+// openOtherReplicas copies the request to the current replicas that have had no call, and discards their answers. The put or get that
+// follows then finds the handshake done, and the client's access rights in the server's cache. A client that reads rarely opens none.
+func (h *hedgedRead) openOtherReplicas() {
+	if now := h.Now.UnixNano(); now-h.client.lastReadTime.Swap(now) > int64(maxBusyReadInterval) {
+		return
+	}
+	for _, target := range h.targets[1:] {
+		if s := target.server; target.penalty > peer.MaxSlowPenalty && target.rank == rankHealthy && !s.endpoint.GetHealth().HasRequest && slices.Contains(h.location.current, s) {
+			wire.Get.Start(h.client.pool, s.Address, h.request, timing.CallTimeout, func(*wire.GetResponse, error) {})
+		}
+	}
 }
 
 func (h *hedgedRead) HandleResult(_ context.Context, attempt *hedge.Attempt) {
 	index := attempt.Number - 1
 	target := &h.targets[index]
 	h.nextSendTime = h.Now
+	h.HandleLateResult(attempt)
 	if target.err = attempt.Err; target.err == nil {
 		target.err = checkBlocks(attempt.Response.(*wire.GetResponse).SealedBlocks, h.blockCount, h.verify)
 		target.rejected = target.err != nil
@@ -126,6 +144,13 @@ func (h *hedgedRead) HandleResult(_ context.Context, attempt *hedge.Attempt) {
 	}
 }
 
+// HandleLateResult learns how slow a server is that another has overtaken.
+func (h *hedgedRead) HandleLateResult(attempt *hedge.Attempt) {
+	if h.isLatencyBound {
+		h.targets[attempt.Number-1].server.recordLatency(attempt, h.getLatency())
+	}
+}
+
 func (h *hedgedRead) HandleTimeout(context.Context) (err error) {
 	h.isIncomplete, err = summarizeFailures(h.targets)
 	return err
@@ -135,11 +160,6 @@ func (h *hedgedRead) HandleTimeout(context.Context) (err error) {
 func (h *hedgedRead) recordSuccess(index int, endTime time.Time) {
 	latency := endTime.Sub(h.targets[index].sendTime)
 	h.client.latency.Record(h.Now, latency)
-	if mean := h.getLatency().GetMean(); xRank && mean > 0 && !h.isLarge() {
-		for _, target := range h.targets[:index+1] {
-			target.server.key.excess.record(h.Now, endTime.Sub(target.sendTime)-mean)
-		}
-	}
 	h.getLatency().Record(h.Now, latency)
 	for _, overtaken := range h.targets[:index] {
 		if overtaken.err == nil {

@@ -29,17 +29,17 @@ const (
 // keySlot is what a client knows of one server's receipt key.
 type keySlot struct {
 	// key is nil unless one is cached.
-	key         *receipt.ExpandedKey
-	incarnation uint64
+	receiptKey
 	arrivalTime time.Time
 	// fetch is nil unless a request is in flight.
-	fetch  *keyFetch
-	excess excessDelay
+	fetch *keyFetch
 }
 
 type receiptKey struct {
 	key         *receipt.ExpandedKey
 	incarnation uint64
+	// serverRoundTrip is that of the wire.ReceiptKey.
+	serverRoundTrip time.Duration
 }
 
 // groupKeys has the receipt key of each current server of a location. A missing one has a nil key.
@@ -58,7 +58,7 @@ func (c *Client) getCachedKeys(l location) (keys groupKeys, keyCount int) {
 		if slot := server.key; slot.arrivalTime.Before(dialTimes[index]) {
 			slot.key = nil
 		} else if slot.key != nil {
-			keys[index] = receiptKey{slot.key, slot.incarnation}
+			keys[index] = slot.receiptKey
 			keyCount++
 		}
 	}
@@ -137,7 +137,7 @@ func (p *quorumPut) requestMissingKeys() (keys groupKeys, keyCount int) {
 		request := &w.requests[index]
 		if keys[index].key != nil {
 			*request = keyRequest{count: request.count}
-		} else if !request.isPending() && request.count < maxKeyRequestCount && (server.getRank(p.Now) < rankLate || w.isLinkSuspect && !server.Down) {
+		} else if !request.isPending() && request.count < maxKeyRequestCount && (server.isHealthy(p.Now) || w.isLinkSuspect && !server.Down) {
 			request.dueTime = p.Now.Add(time.Duration(request.count) * keyRetryDelay)
 		}
 		if !request.dueTime.IsZero() && p.IsDue(request.dueTime) {
@@ -185,7 +185,8 @@ func (c *Client) endKeyFetch(server *server, key *wire.ReceiptKey) (waiters []*h
 	defer c.mutex.Unlock()
 	slot := server.key
 	if key != nil {
-		slot.key, slot.incarnation, slot.arrivalTime = append(receipt.Key{}, key.Key...).Expand(), key.Incarnation, time.Now()
+		slot.receiptKey = receiptKey{append(receipt.Key{}, key.Key...).Expand(), key.Incarnation, time.Duration(key.ServerRoundTrip)}
+		slot.arrivalTime = time.Now()
 	}
 	fetch := slot.fetch
 	slot.fetch = nil

@@ -63,3 +63,10 @@ func (e *Endpoint) RecordLateness() {
 		conn.monitor.RecordLateness(time.Now())
 	}
 }
+
+// RecordSlowAnswer is that of the server's peer.Monitor.
+func (e *Endpoint) RecordSlowAnswer(latency time.Duration) {
+	if conn := e.getConn(false); conn != nil {
+		conn.monitor.RecordSlowAnswer(time.Now(), latency)
+	}
+}

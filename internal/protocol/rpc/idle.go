@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	// IdleTimeout is the time without a call after which CloseIdleConnections closes a connection.
+	// IdleTimeout is the time without a call after which CloseIdleConnections may close a connection.
 	IdleTimeout    = 90 * time.Second
 	idleCheckCount = 6
 )
@@ -33,13 +32,41 @@ func (p *Pool) TakeActivity() bool { return p.isActive.Swap(false) }
 
 // CloseIdleConnections runs until ctx ends. The pool forgets a connection that it closes, so its server does not count as
 // unresponsive, and only the next call dials it again.
+//
+// A busy caller would soon need them again. So the connections to the servers of one role stay while they are no more than its calls
+// within IdleTimeout, which is as many as those calls could have opened (journal/storage-connections.md).
 func (p *Pool) CloseIdleConnections(ctx context.Context) {
+	var callCounts [idleCheckCount]roleCounts // The newest is first.
 	for range periodic.Ticks(ctx, IdleTimeout/idleCheckCount) {
-		if os.Getenv("BLINDFS_X_CONNECT") != "" {
-			continue
+		var connCounts, totalCallCounts roleCounts
+		copy(callCounts[1:], callCounts[:])
+		callCounts[0], connCounts = p.takeCallCounts()
+		for _, counts := range callCounts {
+			for role, count := range counts {
+				totalCallCounts[role] += count
+			}
 		}
-		p.closeConnections(func(conn *clientConn) bool { return conn.countIdleChecks(1) })
+		p.closeConnections(func(conn *clientConn) bool {
+			return conn.countIdleChecks(1) && connCounts[conn.target.role] > totalCallCounts[conn.target.role]
+		})
 	}
+}
+
+// roleCounts is indexed by the Role of the servers.
+type roleCounts [RoleClient + 1]int
+
+// takeCallCounts returns the calls other than maintenance since its own last call, and the connections.
+func (p *Pool) takeCallCounts() (callCounts, connCounts roleCounts) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for target, conn := range p.conns {
+		conn.mutex.Lock()
+		callCounts[target.role] += conn.recentCallCount
+		conn.recentCallCount = 0
+		conn.mutex.Unlock()
+		connCounts[target.role]++
+	}
+	return callCounts, connCounts
 }
 
 // CloseConnectionIfInactive closes a connection without calls in the same way, unless TakeActivity would report true.

@@ -27,9 +27,7 @@ func (s *Server) handleGetReceiptKey(caller rpc.Peer, _ *wire.ReceiptKeyRequest,
 func (a *assignment) resolveForwards(group uint32, forwards []*wire.PutForward) (peers [maxForwardCount]uint32, err error) {
 	members := a.Groups[group].Servers
 	for position, forward := range forwards {
-		index := slices.IndexFunc(members, func(member uint32) bool {
-			return member != a.self && a.Servers[member].Name == strings.TrimPrefix(forward.Server, "!")
-		})
+		index := slices.IndexFunc(members, func(member uint32) bool { return member != a.self && a.Servers[member].Name == forward.Server })
 		if index < 0 || a.roles[group] != roleServing {
 			return peers, errcode.New(errcode.StalePlacement, "server %.64q is not a peer in group %d at placement epoch %d", forward.Server, group, a.Epoch)
 		}
@@ -58,9 +56,9 @@ type copyCollector struct {
 	remotes [maxForwardCount]remoteCopy
 	results [maxForwardCount]*wire.ForwardResult
 
-	mutex                        failstop.Mutex // also guards put.response
-	pendingCount, durableCount   int
-	isHeld, hasReplied, isHybrid bool
+	mutex                      failstop.Mutex // also guards put.response
+	pendingCount, durableCount int
+	isHeld, hasReplied         bool
 }
 
 // remoteCopy is one forwarded call.
@@ -107,7 +105,7 @@ func (c *copyCollector) countResult(err error) {
 }
 
 func (c *copyCollector) replyIfComplete() {
-	if !c.hasReplied && !c.isHeld && (c.durableCount >= putQuorumSize || c.isHybrid && c.durableCount > 0 || c.pendingCount == 0) {
+	if !c.hasReplied && !c.isHeld && (c.durableCount >= putQuorumSize || c.pendingCount == 0) {
 		c.hasReplied = true
 		c.put.call.Reply(&c.put.response, nil)
 	}
