@@ -49,7 +49,7 @@ On 5 metadata, 40 storage and 12 client machines, with one binary that had cache
 
 ## Decision
 
-Puts below 128 KiB are always forwarded. Larger ones are forwarded only by a client that is 5 ms or more away. Neither threshold was tuned.
+Puts below 128 KiB are always forwarded. Larger ones are forwarded only by a client that is 5 ms or more away. Neither threshold was tuned. [Small puts later became direct](direct-puts.md) where the servers are far apart.
 
 **My first default was the opposite**: forward from 32 KiB. I had reasoned that a small put has six messages either way, and only gains a hop. But four of
 them move from the clients' saturated network to the storage servers', which had room. And a large put on a fast network loses, because the forwarder receives all of it
