@@ -22,7 +22,7 @@ decided the p99, so only the columns of one run compare. Times are in ms, median
 
 The hybrid needs two chosen servers, so it waits for the slower. Direct puts move packets from the storage servers (18.4 to 14.5 per mutation) to the clients (14.3 to 19.1).
 
-On four cores of one machine, with 3 ms between all processes, three alternating runs each of the shipped code, which includes the early connections:
+On four cores of one machine, with 3 ms between all processes, three alternating runs each, with the early connections and before the limit of 8 blocks below:
 
 | | Before | After |
 | --- | --- | --- |

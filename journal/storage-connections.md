@@ -16,13 +16,13 @@ A server that was late was avoided for 1 s, in which such a client hardly calls 
 | A get of up to 8 blocks prefers a replica that has answered on its connection | It then waits for a handshake only if all three are new. |
 | It sends a copy to each replica without a connection, and discards the answer | The put that follows finds them ready. A plain dial would leave the server's access check in that put. A client whose last read was over 5.6 s ago opens none. |
 | Connections stay while they are no more than the calls of the last 90 s | Those calls could have opened as many, so the bound per client is unchanged. Idle clients make none, and close everything as before. |
-| An answer that takes longer than the hedge delay makes its server the last choice for 500 times that latency, at most 30 s | Finding it slow again then takes at most 0.2% of the time. It covers gets and forwarders. The third copy of a [direct put](direct-puts.md) finds a slow server at no cost. |
+| An answer that takes longer than the hedge delay makes its server the last choice for 500 times that latency, at most 30 s | Up to 60 ms, finding it slow again then takes at most 0.2% of the time. It covers gets and forwarders. The third copy of a [direct put](direct-puts.md) finds a slow server at no cost. |
 
 Clients 10 ms or more away, and larger transfers, choose their servers as before. The hedge delay is unchanged, so an overload gets no more copies.
 
 ## Measured
 
-On 5 metadata and 80 storage servers, processes of one run, in ms, with the prototype fe95c123. It ranked by a smoothed delay, which I replaced by the penalty because that needs no lock to read.
+On 5 metadata and 80 storage servers, processes of one run, in ms, with the prototype fe95c123. It closed no connection, and ranked by a smoothed delay, which I replaced by the penalty because that needs no lock to read.
 
 | Run | Option, all with direct puts | Mutation, p50 | Mean get | Mean put | Mean wait for handshakes |
 | --- | --- | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ On 5 metadata and 80 storage servers, processes of one run, in ms, with the prot
 
 No run separated the connections from the ranking. Dialling every server gained nothing, and would not scale to 1,000.
 
-Until a client has all its connections, it opens them faster than before: one run of the prototype made 0.2 dials per mutation, with 16% of a client process's CPU time.
+Until a client has all its connections, handshakes still cost CPU time: one run of the prototype made 0.2 dials per mutation, with 16% of a client process's CPU time.
 
 With 3 ms between the processes of one machine, one of 16 storage servers was stopped for 60 ms of each 80. The p99 of `mixed` at 300/s was 49 / 43 / 42 ms before, and 29 / 31 / 22 with these changes and direct puts.
 On the virtual clock, a reader that makes 5 gets/s meets a replica that is 40 ms slower in at most 5 of 500.
