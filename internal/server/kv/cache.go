@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"math"
 	"sync"
 )
 
@@ -10,9 +9,7 @@ const (
 	cachePartitionCount = 16
 	maxChunkSize        = 64 << 10
 	// cacheIndexOverhead approximates the memory of an index entry.
-	cacheIndexOverhead = 64
-	// invalidOwner marks a record that no Store may read.
-	invalidOwner = math.MaxUint64
+	cacheIndexOverhead = 48
 )
 
 // cache holds values and absences that equal Pebble's.
@@ -32,9 +29,16 @@ type cachePartition struct {
 }
 
 type generation struct {
-	index  cacheIndex
+	// index maps the hash of an owner and a key to a record. A colliding key replaces it.
+	index  map[uint64]location
 	chunks [][]byte
 	size   int
+}
+
+type location struct {
+	owner                  uint64
+	chunk, offset, keySize int32
+	valueSize              int32 // -1 for an absent key
 }
 
 func newCache(capacityBytes int) *cache {
@@ -51,10 +55,10 @@ func (c *cache) lockPartition(owner, keyHash uint64) (partition *cachePartition,
 func (c *cache) get(owner, keyHash uint64, key []byte) (value []byte, ok bool) {
 	partition, hash := c.lockPartition(owner, keyHash)
 	defer partition.mutex.Unlock()
-	if found := partition.young.index.find(hash); found != nil {
+	if found, ok := partition.young.index[hash]; ok {
 		return partition.young.read(found, owner, key)
 	}
-	if found := partition.old.index.find(hash); found != nil {
+	if found, indexed := partition.old.index[hash]; indexed {
 		if value, ok = partition.old.read(found, owner, key); ok {
 			c.insert(partition, hash, owner, key, value)
 		}
@@ -72,16 +76,13 @@ func (c *cache) put(owner uint64, key, value []byte) {
 func (c *cache) insert(partition *cachePartition, hash, owner uint64, key, value []byte) {
 	recordSize := len(key) + len(value)
 	if recordSize > c.generationSize/4 {
-		for _, outdated := range []*location{partition.young.index.find(hash), partition.old.index.find(hash)} {
-			if outdated != nil {
-				outdated.owner = invalidOwner
-			}
-		}
+		delete(partition.young.index, hash)
+		delete(partition.old.index, hash)
 		return
 	}
 	young := &partition.young
-	if young.size+recordSize > c.generationSize {
-		partition.old, *young = *young, generation{}
+	if young.index == nil || young.size+recordSize > c.generationSize {
+		partition.old, *young = *young, generation{index: make(map[uint64]location, len(young.index))}
 	}
 	last := len(young.chunks) - 1
 	if last < 0 || len(young.chunks[last])+recordSize > cap(young.chunks[last]) {
@@ -90,16 +91,16 @@ func (c *cache) insert(partition *cachePartition, hash, owner uint64, key, value
 		young.size += chunkSize
 		last++
 	}
-	added := location{hash, owner, int32(last), int32(len(young.chunks[last])), int32(len(key)), int32(len(value))}
+	added := location{owner, int32(last), int32(len(young.chunks[last])), int32(len(key)), int32(len(value))}
 	if value == nil {
 		added.valueSize = -1
 	}
 	young.chunks[last] = append(append(young.chunks[last], key...), value...)
-	young.index.put(added)
+	young.index[hash] = added
 	young.size += cacheIndexOverhead
 }
 
-func (g *generation) read(found *location, owner uint64, key []byte) (value []byte, ok bool) {
+func (g *generation) read(found location, owner uint64, key []byte) (value []byte, ok bool) {
 	stored := g.chunks[found.chunk][found.offset:]
 	if found.owner != owner || !bytes.Equal(stored[:found.keySize], key) {
 		return nil, false

@@ -89,6 +89,5 @@ func (w *memoryWriter) Delete(key []byte) { w.put(key, nil) }
 
 func (w *memoryWriter) put(key, value []byte) {
 	w.countOperation()
-	w.store.shortKeys.invalidate(key)
 	w.undoLog = append(w.undoLog, w.store.active.put(key, value))
 }

@@ -115,7 +115,6 @@ func (r *Restorer) Commit() error {
 		s.layerMutex.Lock()
 		s.active, s.cacheOwner = newBuffer(0), s.db.lastID.Add(1)
 		s.layerMutex.Unlock()
-		s.shortKeys = shortKeyCache{}
 		s.written = r.applied
 		s.setApplied(r.applied)
 		return nil

@@ -39,10 +39,9 @@ type Store struct {
 	db    *DB
 	group uint32
 
-	mutex     sync.RWMutex
-	active    *buffer
-	applied   position
-	shortKeys shortKeyCache
+	mutex   sync.RWMutex
+	active  *buffer
+	applied position
 
 	// layerMutex is taken after mutex when the following fields change, so either permits reading them.
 	layerMutex sync.RWMutex
@@ -250,16 +249,9 @@ func (r reader) newIterator(lower, upper []byte) *pebble.Iterator {
 
 type writer struct{ reader }
 
-func (w writer) Get(key []byte) []byte {
-	return w.store.getShort(key, func() []byte { return w.reader.Get(key) })
-}
+func (w writer) Set(key, value []byte) { w.store.active.put(key, normalizeValue(value)) }
 
-func (w writer) Set(key, value []byte) {
-	w.store.shortKeys.invalidate(key)
-	w.store.active.put(key, normalizeValue(value))
-}
-
-func (w writer) Delete(key []byte) { w.store.shortKeys.invalidate(key); w.store.active.put(key, nil) }
+func (w writer) Delete(key []byte) { w.store.active.put(key, nil) }
 
 // normalizeValue returns what Get returns after a Set of value.
 func normalizeValue(value []byte) []byte {
