@@ -2,7 +2,9 @@ package kv
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -80,6 +82,33 @@ func TestPrefetchRunsBesideUpdate(t *testing.T) {
 		require.NoError(t, store.db.runExclusively(store.writeBack))
 		requireUncachedKeyIndex(t, store, 2)
 	})
+}
+
+// The records exceed the cache, so most prefetches fill it.
+func TestConcurrentPrefetchesCacheNoOutdatedValue(t *testing.T) {
+	const recordCount, updateCount = 2000, 30
+	store := openTestDB(t, vfs.NewMem(), smallOptions).Store(1)
+	var prefetchers sync.WaitGroup
+	var isStopped atomic.Bool
+	defer prefetchers.Wait()
+	defer isStopped.Store(true)
+	for range 3 {
+		prefetchers.Go(func() {
+			for !isStopped.Load() {
+				store.Prefetch(func(r Reader) { r.Get(encodeInteger(rand.Uint64N(recordCount))) })
+			}
+		})
+	}
+	for index := uint64(1); index <= updateCount; index++ {
+		require.NoError(t, writeRecords(store, index, recordCount))
+		require.NoError(t, store.db.runExclusively(store.writeBack))
+		require.NoError(t, store.View(func(r Reader) error {
+			for key := range uint64(recordCount) {
+				require.Equal(t, index, binary.BigEndian.Uint64(r.Get(encodeInteger(recordCount-1-key))))
+			}
+			return nil
+		}))
+	}
 }
 
 func TestPrefetchErrorFailsDatabase(t *testing.T) {

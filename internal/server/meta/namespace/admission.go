@@ -11,7 +11,7 @@ import (
 )
 
 // Every commit and linearizable read of a shard waits until the log ahead of it has applied. So the log gets as many name changes
-// as keep that wait at changeDelay, and the others wait outside. See journal/admission.md.
+// as keep that wait at changeDelay, and the others wait outside. See journal/admission.md and journal/creation-cost.md.
 const (
 	changeDelay         = 5 * time.Millisecond
 	minUnappliedChanges = 64
