@@ -12,7 +12,8 @@ and has lost none since the open (`client/winfs/follow.go`). It then moves its l
 - A search by the client alone. It lists the whole volume, and cannot tell a rename from a new hard link and a removal, after which delete-on-close must spare the link.
 - Announcing renames through the lock table. Mounts, WebDAV and the SDK would not take part.
 
-**Cost.** Feature level 4, and up to 30 bytes in a renamed or removed inode. A query of the normalized name takes a lookup, as does `FileAllInformation` after any change of the inode.
+**Cost.** Feature level 4, and up to 30 bytes in a renamed or removed inode. A query of the normalized name takes a lookup, and `FileAllInformation` a concurrent one.
+At first that looked the path up only after a change of the inode. A model testing the fix found that it so missed the rename of a directory.
 
 **Consequence.** `chaos` recorded an open and a rename as one rename by name, so it rejected a history in which the handle had followed a mount's rename. It now records a lookup, and a rename or removal of that file.
 

@@ -39,8 +39,8 @@ type Handle struct {
 	// link and ancestors are guarded by the volume's mutex.
 	link      link
 	ancestors []*ancestor
-	// lookupChangeIndex is that of the inode when the open found it under link, and openedChangeIndex that at the open's end.
-	lookupChangeIndex, openedChangeIndex uint64
+	// lookupChangeIndex is that of the inode when the open found it under link.
+	lookupChangeIndex uint64
 	// endReason is guarded by the node's gate, and is not 0 once the handle is closed or invalid.
 	endReason ntstatus.Status
 	// fixedWriteTime is the time that the handle has set, which its writes must not change.

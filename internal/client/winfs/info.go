@@ -46,8 +46,6 @@ type Info struct {
 	Attributes           Attributes
 	LinkCount            uint32
 	IsDeletePending      bool
-	// MayBeRenamed is set for a handle whose file may have been renamed since the open.
-	MayBeRenamed bool
 }
 
 // getDefaultAttributes returns the attributes of an inode whose DOSAttributes are 0.
@@ -107,7 +105,6 @@ func (h *Handle) describe(ctx context.Context, inode namespace.Info) (info Info,
 	} else {
 		info = h.node.volume.newInfo(inode)
 	}
-	info.MayBeRenamed = inode.ChangeIndex != h.openedChangeIndex
 	if fixed := h.fixedWriteTime.Load(); fixed != nil && fixed.Equal(inode.ExplicitModifyTime) && h.hasWrittenSinceFixedTime.Load() {
 		info.Write = *fixed
 	}

@@ -205,7 +205,7 @@ func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) er
 		if err = n.acquireClaims(ctx, h.claims); err == nil {
 			err = prepare(n)
 		}
-		if h.openedChangeIndex = o.target.info.ChangeIndex; err == nil {
+		if err == nil {
 			o.Info, err = h.describe(ctx, o.target.info)
 		}
 		if err != nil {

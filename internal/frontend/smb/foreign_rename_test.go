@@ -130,6 +130,8 @@ func TestPathOfHandleFollowsOtherClientsRenames(t *testing.T) {
 		require.Equal(f, ntstatus.AccessDenied, f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false))
 		f.renameEntry("/archive", "/closed")
 		f.requirePath(file, message.ClassNormalizedName, `closed\2026\moved`)
+		f.renameEntry("/closed", "/reopened")
+		f.requirePath(file, message.ClassAll, `\reopened\2026\moved`)
 	})
 }
 

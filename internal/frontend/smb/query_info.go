@@ -90,9 +90,11 @@ func newStandardInformation(info winfs.Info) message.StandardInformation {
 }
 
 func queryAllInformation(r *request, o *open) ([]byte, error) {
+	pathResult := make(chan error)
+	go func() { pathResult <- o.UpdatePath(r.ctx) }()
 	info, err := o.Stat(r.ctx)
-	if err == nil && info.MayBeRenamed {
-		err = o.UpdatePath(r.ctx)
+	if pathErr := <-pathResult; err == nil {
+		err = pathErr
 	}
 	name := message.EncodeText(winfs.Separator + o.GetPath())
 	return message.Encode(message.AllInformation{
