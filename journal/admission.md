@@ -60,3 +60,7 @@ wait for two such batches, so it is one fragment. Large puts wait instead of bei
 Holding back forwarded requests during a redial would have delayed calls in a real partition, which `TestUnreachableLeaderGetsForwardedCalls` forbids. Several windows in a
 row do not cure idle clients that redial one after another. So the leader subtracts four forwarded requests for each new connection. A first version counted accounts, which
 forwarded requests open too, and so never noticed a partition: `TestLeaderCutOffFromClientsHandsOver` found that.
+
+## Later
+
+The limit for names now follows [the applier's delay](creation-cost.md#the-bound-on-unapplied-changes).
