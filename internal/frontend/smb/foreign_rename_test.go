@@ -130,8 +130,14 @@ func TestPathOfHandleFollowsOtherClientsRenames(t *testing.T) {
 		require.Equal(f, ntstatus.AccessDenied, f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false))
 		f.renameEntry("/archive", "/closed")
 		f.requirePath(file, message.ClassNormalizedName, `closed\2026\moved`)
-		f.renameEntry("/closed", "/reopened")
-		f.requirePath(file, message.ClassAll, `\reopened\2026\moved`)
+	})
+}
+
+func TestPathOfUnchangedFileFollowsRenameOfItsDirectory(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(0)
+		f.renameEntry("/inbox", "/sent")
+		f.requirePath(file, message.ClassAll, `\sent\brief`)
 	})
 }
 
