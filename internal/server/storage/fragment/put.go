@@ -21,7 +21,7 @@ type pendingPut struct {
 	done   func(error)
 }
 
-// Put stores the blocks of r as unconfirmed blocks, apart from live ones that need not pass to operation. It thus also completes a
+// Put stores those blocks of r that are not live, as unconfirmed blocks. It thus also completes a
 // partial fragment and replaces damaged blocks. It copies sealedBlocks, and blocks only under
 // backpressure or to read the index. useReserve lets it succeed when other puts fail with errcode.NoSpace.
 // A large put fails with errcode.Overloaded while the disk is far behind its session.
@@ -181,8 +181,8 @@ func (s *Store) admitPut(p *pendingPut, useReserve, canWait bool) error {
 	return nil
 }
 
-// selectAbsentBlocks removes the live blocks from h, unless they pass to its operation, which may commit them although they
-// are garbage now. Only a new record makes that durable. The caller holds the mutex.
+// selectAbsentBlocks removes the live blocks from h. They pass to its operation, which may commit them although they are
+// garbage now. The caller holds the mutex.
 func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error) {
 	e, err := s.beginEdit(&h.key, hash)
 	if err != nil {
@@ -191,11 +191,10 @@ func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error)
 	if owner := e.previous.operation; !e.previous.unconfirmed.IsEmpty() && owner != h.operation && owner != (Operation{}) && h.operation != (Operation{}) {
 		return nil, errcode.New(errcode.InvalidArgument, "%v is put by operation %+v, expected operation %+v", h.key, h.operation, owner)
 	}
-	switch h.operation {
-	case Operation{}:
-		h.blocks = h.blocks.AndNot(e.previous.getLive())
-	case e.previous.operation:
-		h.blocks = h.blocks.AndNot(e.previous.getLive().And(e.previous.unconfirmed))
+	live := h.blocks.And(e.previous.getLive())
+	if h.blocks = h.blocks.AndNot(live); !live.IsEmpty() && h.operation != (Operation{}) {
+		e.next.unconfirmed, e.next.operation, e.next.putTime = e.next.unconfirmed.Or(live), h.operation, s.options.WallClock().UnixNano()
+		s.finishEdit(e)
 	}
 	return e, nil
 }
@@ -219,11 +218,7 @@ func (s *Store) applyPut(h *recordHeader, position segmentlog.Position, skipped 
 		next.operation, next.putTime = Operation{}, s.options.WallClock().UnixNano()
 	}
 	next.operation = cmp.Or(h.operation, next.operation)
-	if h.kind == putRecord && h.operation != (Operation{}) {
-		next.unconfirmed = next.unconfirmed.Or(added.live)
-	} else {
-		next.unconfirmed = next.unconfirmed.Or(added.live.AndNot(previous.getLive()))
-	}
+	next.unconfirmed = next.unconfirmed.Or(added.live.AndNot(previous.getLive()))
 	repaired := added.live
 	if h.kind == moveRecord { // Like applyMove, its replay keeps the flags.
 		repaired = repaired.AndNot(previous.getLocated())
