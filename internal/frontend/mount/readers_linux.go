@@ -2,8 +2,8 @@ package mount
 
 // Some worker must read requests while others are blocked, or no caller could be killed: that takes an INTERRUPT and a
 // FLUSH, which can be behind any request. But the kernel wakes waiting readers in turn, so that a lone program would
-// get another thread and CPU for each request. Its requests therefore have one reader, and another starts only when a
-// handler is about to block (requestContext), or has not returned for stallCheckInterval.
+// get another thread and CPU for each request. Its requests therefore have one reader. Another starts only for a request
+// that arrives after a handler was about to block (requestContext), or has not returned for stallCheckInterval.
 
 import (
 	"runtime"
@@ -36,18 +36,34 @@ type readerSet struct {
 	lastThreadID                uint32
 	switchScore                 int
 
+	// watcher is armed only while readerCount is 0.
+	watcher requestWatcher
+	isArmed bool
+
 	stallTimer *time.Timer
 	// isTimerSet is cleared by a check that finds hasNewRequest unset.
 	isTimerSet, hasNewRequest bool
 }
 
 // run returns the first error of runWorker, once every worker has returned. A new worker counts as a reader.
-func (s *readerSet) run(runWorker func() error) error {
+func (s *readerSet) run(runWorker func() error, watcher requestWatcher) error {
 	s.mutex.Lock()
-	s.runWorker, s.maxReaderCount = runWorker, min(runtime.GOMAXPROCS(0)+1, maxReaderCount)
+	s.runWorker, s.watcher, s.maxReaderCount = runWorker, watcher, min(runtime.GOMAXPROCS(0)+1, maxReaderCount)
 	s.stallTimer, s.isTimerSet = time.AfterFunc(stallCheckInterval, s.checkForStall), true
 	s.startReaderIfNone()
 	s.mutex.Unlock()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer watcher.stop()
+	watching.Go(func() {
+		for watcher.waitForRequest() {
+			s.mutex.Lock()
+			if s.isArmed {
+				s.startReaderIfNone()
+			}
+			s.mutex.Unlock()
+		}
+	})
 	return s.workers.Wait()
 }
 
@@ -59,6 +75,7 @@ func (s *readerSet) beginRead() bool {
 		return false
 	}
 	s.readerCount++
+	s.disarmWatcher()
 	return true
 }
 
@@ -80,8 +97,10 @@ func (s *readerSet) endRead(header *fuse.InHeader) {
 	} else {
 		s.lastThreadID, s.switchScore = header.Pid, min(s.switchScore+switchWeight, maxSwitchScore)
 	}
-	if s.switchScore >= concurrentSwitchScore || !isUsuallyLocal(header.Opcode) {
+	if s.switchScore >= concurrentSwitchScore {
 		s.startReaderIfNone()
+	} else if !isUsuallyLocal(header.Opcode) {
+		s.armWatcher()
 	}
 }
 
@@ -98,7 +117,14 @@ func isUsuallyLocal(opcode uint32) bool {
 func (s *readerSet) prepareToBlock() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startReaderIfNone()
+	s.armWatcher()
+}
+
+// prepareToReply keeps the caller's next request, which can precede beginRead, from starting another reader.
+func (s *readerSet) prepareToReply() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.disarmWatcher()
 }
 
 func (s *readerSet) checkForStall() {
@@ -107,7 +133,7 @@ func (s *readerSet) checkForStall() {
 	if s.isTimerSet, s.hasNewRequest = s.hasNewRequest, false; s.isTimerSet {
 		s.stallTimer.Reset(stallCheckInterval)
 	} else {
-		s.startReaderIfNone()
+		s.armWatcher()
 	}
 }
 
@@ -115,6 +141,24 @@ func (s *readerSet) checkForStall() {
 func (s *readerSet) startReaderIfNone() {
 	if s.readerCount == 0 && s.runWorker != nil {
 		s.readerCount++
+		s.disarmWatcher()
 		s.workers.Go(s.runWorker)
+	}
+}
+
+// armWatcher needs the mutex.
+func (s *readerSet) armWatcher() {
+	if s.readerCount == 0 && s.watcher != nil && !s.isArmed {
+		if s.isArmed = s.watcher.arm() == nil; !s.isArmed {
+			s.startReaderIfNone()
+		}
+	}
+}
+
+// disarmWatcher needs the mutex.
+func (s *readerSet) disarmWatcher() {
+	if s.isArmed {
+		s.isArmed = false
+		s.watcher.disarm()
 	}
 }

@@ -57,7 +57,12 @@ func (l *requestLoop) run(initRequest *fuse.InitIn) error {
 	if caller.HasForeignProc() {
 		l.logger.Warn("/proc belongs to an outer PID namespace, so every caller counts as outside the mount's; mount a new /proc, as unshare --mount-proc does")
 	}
-	if err := l.readers.run(l.runWorker); !errors.Is(err, unix.ENODEV) {
+	watcher, err := newDeviceWatcher(l.device)
+	if err != nil {
+		return err
+	}
+	defer watcher.close()
+	if err := l.readers.run(l.runWorker, watcher); !errors.Is(err, unix.ENODEV) {
 		return err
 	}
 	return nil
@@ -116,5 +121,6 @@ func (l *requestLoop) answerRequest(request, replyBuffer []byte) error {
 	case size == 0:
 		return nil
 	}
+	l.readers.prepareToReply()
 	return l.device.writeMessage(replyBuffer[:size])
 }
