@@ -40,19 +40,14 @@ func ReadSystemCall(threadID uint32) (call SystemCall, ok bool) {
 // WaitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
 // trace the thread. The thread must await the reply to the current request, or it may never block.
 func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, ok bool) {
-	descriptor, err := openProcFile(threadID, "syscall")
-	if err != nil {
-		return call, false
-	}
-	defer unix.Close(descriptor)
 	var buffer [256]byte
 	// The first use of a request's context costs more than an attempt.
 	for attempt := time.Duration(1); attempt <= 2 || ctx.Err() == nil; attempt++ {
-		size, err := unix.Pread(descriptor, buffer[:], 0)
-		if err != nil {
+		line, isReadable := readTraceFile(threadID, "syscall", buffer[:])
+		if !isReadable {
 			break
 		}
-		if line := string(buffer[:size]); line != "running\n" {
+		if line != "running\n" {
 			return parseSystemCall(line)
 		}
 		// time.Sleep would take at least 1 ms in an idle process.
@@ -129,9 +124,11 @@ func readArray[T any](threadID uint32, address uintptr, count uint64) []T {
 	return elements
 }
 
-// readDescriptorInfo returns /proc/THREAD/fdinfo/DESCRIPTOR, or the empty string.
+// readDescriptorInfo returns the start of /proc/THREAD/fdinfo/DESCRIPTOR, with its first four lines, or the empty string.
 func readDescriptorInfo(threadID, descriptor uint32) string {
-	return readProcFile(threadID, "fdinfo/"+strconv.FormatUint(uint64(descriptor), 10))
+	var buffer [256]byte
+	info, _ := readTraceFile(threadID, "fdinfo/"+strconv.FormatUint(uint64(descriptor), 10), buffer[:])
+	return info
 }
 
 // ReadMemory fills destination, which is not empty, from consecutive buffers of a thread.
