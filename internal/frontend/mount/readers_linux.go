@@ -3,12 +3,11 @@ package mount
 // Some worker must read requests while others are blocked, or no caller could be killed: that takes an INTERRUPT and a
 // FLUSH, which can be behind any request. But the kernel wakes waiting readers in turn, so that a lone program would
 // get another thread and CPU for each request. Its requests therefore have one reader. Another starts only for a request
-// that arrives after a handler was about to block (requestContext), or has not returned for stallCheckInterval.
+// that arrives while every worker is busy, and not whenever a handler blocks (journal/mount-latency.md).
 
 import (
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -16,8 +15,7 @@ import (
 
 const (
 	// maxReaderCount bounds the idle workers, each of which holds a thread and a buffer.
-	maxReaderCount     = 16
-	stallCheckInterval = 2 * time.Millisecond
+	maxReaderCount = 16
 
 	// A change of the calling thread adds switchWeight to readerSet.switchScore, and any other request subtracts 1.
 	switchWeight          = 8
@@ -39,17 +37,12 @@ type readerSet struct {
 	// watcher is armed only while readerCount is 0.
 	watcher requestWatcher
 	isArmed bool
-
-	stallTimer *time.Timer
-	// isTimerSet is cleared by a check that finds hasNewRequest unset.
-	isTimerSet, hasNewRequest bool
 }
 
 // run returns the first error of runWorker, once every worker has returned. A new worker counts as a reader.
 func (s *readerSet) run(runWorker func() error, watcher requestWatcher) error {
 	s.mutex.Lock()
 	s.runWorker, s.watcher, s.maxReaderCount = runWorker, watcher, min(runtime.GOMAXPROCS(0)+1, maxReaderCount)
-	s.stallTimer, s.isTimerSet = time.AfterFunc(stallCheckInterval, s.checkForStall), true
 	s.startReaderIfNone()
 	s.mutex.Unlock()
 	var watching sync.WaitGroup
@@ -84,13 +77,10 @@ func (s *readerSet) endRead(header *fuse.InHeader) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.readerCount--
-	if s.hasNewRequest = true; !s.isTimerSet {
-		s.isTimerSet = true
-		s.stallTimer.Reset(stallCheckInterval)
-	}
 	switch header.Opcode {
 	case opcodeForget, opcodeBatchForget, opcodeRelease, opcodeReleaseDir:
-		return // No thread waits for these, and a burst of them would start every worker.
+		s.armWatcher() // No thread waits for these, and a burst of them would start every worker.
+		return
 	}
 	if header.Pid == s.lastThreadID {
 		s.switchScore = max(s.switchScore-1, 0)
@@ -99,25 +89,16 @@ func (s *readerSet) endRead(header *fuse.InHeader) {
 	}
 	if s.switchScore >= concurrentSwitchScore {
 		s.startReaderIfNone()
-	} else if !isUsuallyLocal(header.Opcode) {
+	} else {
 		s.armWatcher()
 	}
 }
 
-// isUsuallyLocal reports whether the mount can answer a request from its memory.
-func isUsuallyLocal(opcode uint32) bool {
-	switch opcode {
-	case opcodeLookup, opcodeGetAttr, opcodeGetXAttr, opcodeAccess, opcodeOpen, opcodeRead, opcodeWrite, opcodeFlush, opcodeFsync, opcodeOpenDir, opcodeReadDir:
-		return true
-	}
-	return false
-}
-
-// prepareToBlock lets other requests proceed while the caller waits.
-func (s *readerSet) prepareToBlock() {
+// hasLoneCaller reports whether one thread sends nearly all requests, and one worker reads them.
+func (s *readerSet) hasLoneCaller() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.armWatcher()
+	return s.switchScore < concurrentSwitchScore && s.readerCount == 1
 }
 
 // prepareToReply keeps the caller's next request, which can precede beginRead, from starting another reader.
@@ -127,19 +108,9 @@ func (s *readerSet) prepareToReply() {
 	s.disarmWatcher()
 }
 
-func (s *readerSet) checkForStall() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isTimerSet, s.hasNewRequest = s.hasNewRequest, false; s.isTimerSet {
-		s.stallTimer.Reset(stallCheckInterval)
-	} else {
-		s.armWatcher()
-	}
-}
-
 // startReaderIfNone needs the mutex.
 func (s *readerSet) startReaderIfNone() {
-	if s.readerCount == 0 && s.runWorker != nil {
+	if s.readerCount == 0 {
 		s.readerCount++
 		s.disarmWatcher()
 		s.workers.Go(s.runWorker)
@@ -148,7 +119,7 @@ func (s *readerSet) startReaderIfNone() {
 
 // armWatcher needs the mutex.
 func (s *readerSet) armWatcher() {
-	if s.readerCount == 0 && s.watcher != nil && !s.isArmed {
+	if s.readerCount == 0 && !s.isArmed {
 		if s.isArmed = s.watcher.arm() == nil; !s.isArmed {
 			s.startReaderIfNone()
 		}

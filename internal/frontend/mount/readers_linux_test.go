@@ -1,9 +1,11 @@
 package mount
 
 import (
-	"context"
 	"io"
+	"os"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,70 +20,127 @@ type fakeRequest struct {
 	handler func()
 }
 
-// readerFixture runs a readerSet whose workers read from a channel.
+// readerFixture runs a readerSet whose workers read from a channel. It is also their requestWatcher.
 type readerFixture struct {
-	connection  connection
+	readers     readerSet
 	requests    chan fakeRequest
+	events      chan struct{}
+	isArmed     atomic.Bool
+	armErr      error
 	workerCount atomic.Int32
 }
 
 func runWithReaders(t *testing.T, test func(*testing.T, *readerFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &readerFixture{requests: make(chan fakeRequest)}
-		f.connection.lifetime = t.Context()
+		f := &readerFixture{requests: make(chan fakeRequest, 1), events: make(chan struct{}, 1)}
 		result := make(chan error)
-		go func() { result <- f.connection.readers.run(f.runWorker) }()
+		go func() { result <- f.readers.run(f.runWorker, f) }()
 		test(t, f)
 		close(f.requests)
 		require.ErrorIs(t, <-result, io.EOF)
 	})
 }
 
+func (f *readerFixture) arm() error {
+	f.isArmed.Store(f.armErr == nil)
+	return f.armErr
+}
+
+func (f *readerFixture) disarm() { f.isArmed.Store(false) }
+
+func (f *readerFixture) stop() { close(f.events) }
+
+func (f *readerFixture) waitForRequest() bool {
+	_, ok := <-f.events
+	return ok
+}
+
 func (f *readerFixture) runWorker() error {
 	f.workerCount.Add(1)
-	for isReader := true; isReader; isReader = f.connection.readers.beginRead() {
+	for isReader := true; isReader; isReader = f.readers.beginRead() {
 		request, ok := <-f.requests
 		if !ok {
 			return io.EOF
 		}
-		f.connection.readers.endRead(&request.header)
+		f.readers.endRead(&request.header)
 		request.handler()
+		f.readers.prepareToReply()
 	}
 	return nil
 }
 
-// sendGetAttr returns how long the request has waited for a reader.
-func (f *readerFixture) sendGetAttr(threadID uint32, handler func()) time.Duration {
-	start := time.Now()
-	f.requests <- fakeRequest{fuse.InHeader{Opcode: opcodeGetAttr, Caller: fuse.Caller{Pid: threadID}}, handler}
+// sendRequest requires that a worker reads the request without a delay.
+func (f *readerFixture) sendRequest(t *testing.T, opcode, threadID uint32, handler func()) {
+	isArmed := f.isArmed.Load()
+	if f.requests <- (fakeRequest{fuse.InHeader{Opcode: opcode, Caller: fuse.Caller{Pid: threadID}}, handler}); isArmed {
+		f.events <- struct{}{}
+	}
 	synctest.Wait()
-	return time.Since(start)
+	require.Empty(t, f.requests)
 }
 
 func TestOnlyConcurrentCallersGetSeveralReaders(t *testing.T) {
 	runWithReaders(t, func(t *testing.T, f *readerFixture) {
 		for range 100 {
-			f.sendGetAttr(1, func() {})
-			time.Sleep(time.Millisecond)
+			f.sendRequest(t, opcodeWrite, 1, func() { time.Sleep(time.Second) })
+			time.Sleep(2 * time.Second)
 		}
 		require.EqualValues(t, 1, f.workerCount.Load())
+		require.True(t, f.readers.hasLoneCaller())
 		for threadID := range uint32(10) {
-			f.sendGetAttr(threadID%2, func() {})
+			f.sendRequest(t, opcodeGetAttr, threadID%2, func() {})
 		}
 		require.Greater(t, f.workerCount.Load(), int32(1))
+		require.False(t, f.readers.hasLoneCaller())
 	})
 }
 
 func TestBlockedHandlerDoesNotStopOtherRequests(t *testing.T) {
-	runWithReaders(t, func(t *testing.T, f *readerFixture) {
-		ctx := &requestContext{connection: &f.connection}
-		f.sendGetAttr(1, func() { <-ctx.Done() })
-		require.Zero(t, f.sendGetAttr(1, func() {}), "after a wait on the request's context")
-		ctx.end()
-		require.ErrorIs(t, ctx.Err(), context.Canceled)
+	for _, armErr := range []error{nil, syscall.ENOSPC} {
+		runWithReaders(t, func(t *testing.T, f *readerFixture) {
+			f.armErr = armErr
+			for _, opcode := range []uint32{opcodeGetAttr, opcodeRelease, opcodeForget, opcodeWrite} {
+				f.sendRequest(t, opcode, 1, func() { time.Sleep(time.Hour) })
+				f.sendRequest(t, opcodeGetAttr, 1, func() {})
+			}
+		})
+	}
+}
 
-		time.Sleep(time.Second) // The checks for a stall stop.
-		f.sendGetAttr(1, func() { time.Sleep(time.Hour) })
-		require.LessOrEqual(t, f.sendGetAttr(1, func() {}), 2*stallCheckInterval, "after any other wait")
-	})
+func TestDeviceWatcherReportsInputOnlyWhileArmed(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	device := &fuseDevice{file: reader}
+	watcher, err := newDeviceWatcher(device)
+	require.NoError(t, err)
+	defer watcher.close()
+	require.Equal(t, pollTimedOut, device.pollForRequest())
+
+	_, err = writer.WriteString("request")
+	require.NoError(t, err)
+	require.NoError(t, watcher.arm())
+	require.True(t, watcher.waitForRequest())
+	watcher.disarm()
+	watcher.stop()
+	require.False(t, watcher.waitForRequest())
+}
+
+func TestPollsStopAfterTimeoutsAndResume(t *testing.T) {
+	const requestCount = 10 * maxPollPenalty
+	poller := requestPoller{backoffs: map[uint32]pollBackoff{}}
+	countPolls := func(opcode uint32, results ...pollResult) (pollCount int) {
+		for range requestCount {
+			poller.pollAfterRequest(opcode, func() pollResult {
+				pollCount++
+				return results[pollCount%len(results)]
+			})
+		}
+		return pollCount
+	}
+	require.Less(t, countPolls(opcodeRead, pollTimedOut), 25)
+	require.Less(t, countPolls(opcodeWrite, append(slices.Repeat([]pollResult{pollUnnecessary}, 9), pollTimedOut)...), 250)
+	require.Greater(t, countPolls(opcodeLookup, append(slices.Repeat([]pollResult{pollSucceeded}, 19), pollTimedOut)...), requestCount*9/10)
+	require.GreaterOrEqual(t, countPolls(opcodeRead, pollSucceeded), requestCount-maxPollPenalty)
 }

@@ -35,13 +35,14 @@ type requestLoop struct {
 	// cancelRequests ends the requests in progress.
 	cancelRequests func()
 	buffers        *bufferPool
-	readers        *readerSet
+	readers        readerSet
+	poller         requestPoller
 }
 
 func newRequestLoop(c *connection, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, cancelRequests func()) *requestLoop {
 	return &requestLoop{
-		protocol: fuse.NewProtocolServer(handler, options), device: c.prober.device, readers: &c.readers,
-		buffers: buffers, logger: c.logger, cancelRequests: cancelRequests,
+		protocol: fuse.NewProtocolServer(handler, options), device: c.prober.device,
+		buffers: buffers, logger: c.logger, cancelRequests: cancelRequests, poller: requestPoller{backoffs: map[uint32]pollBackoff{}},
 	}
 }
 
@@ -76,7 +77,7 @@ func (l *requestLoop) runWorker() error {
 		return err
 	}
 	defer l.buffers.putBuffer(buffer)
-	for isReader := true; isReader; isReader = l.readers.beginRead() {
+	for {
 		size, err := l.device.readRequest(buffer[:len(buffer)-maxHeaderSize])
 		if err != nil { // It still counts as a reader, so no other starts.
 			l.cancelRequests()
@@ -94,11 +95,17 @@ func (l *requestLoop) runWorker() error {
 		if err := l.answerRequest(request, buffer[(size+7)&^7:]); err != nil && !errors.Is(err, unix.ENOENT) {
 			l.logger.Error("reply failed", "opcode", header.Opcode, "error", err)
 		}
+		if !l.readers.beginRead() {
+			return nil
+		}
+		if l.readers.hasLoneCaller() {
+			l.poller.pollAfterRequest(header.Opcode, l.device.pollForRequest)
+		}
 	}
-	return nil
 }
 
 func (l *requestLoop) sendReply(header *fuse.InHeader, status fuse.Status, body []byte) error {
+	l.readers.prepareToReply()
 	out := fuse.OutHeader{Unique: header.Unique, Status: -int32(status), Length: uint32(unsafe.Sizeof(fuse.OutHeader{})) + uint32(len(body))}
 	return l.device.writeMessage(viewAsBytes(&out), body)
 }
