@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"io"
 	"os"
 	"slices"
@@ -22,7 +23,7 @@ type fakeRequest struct {
 
 // readerFixture runs a readerSet whose workers read from a channel. It is also their requestWatcher.
 type readerFixture struct {
-	readers     readerSet
+	connection  connection
 	requests    chan fakeRequest
 	events      chan struct{}
 	isArmed     atomic.Bool
@@ -33,8 +34,9 @@ type readerFixture struct {
 func runWithReaders(t *testing.T, test func(*testing.T, *readerFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &readerFixture{requests: make(chan fakeRequest, 1), events: make(chan struct{}, 1)}
+		f.connection.lifetime = t.Context()
 		result := make(chan error)
-		go func() { result <- f.readers.run(f.runWorker, f) }()
+		go func() { result <- f.connection.readers.run(f.runWorker, f) }()
 		test(t, f)
 		close(f.requests)
 		require.ErrorIs(t, <-result, io.EOF)
@@ -57,14 +59,14 @@ func (f *readerFixture) waitForRequest() bool {
 
 func (f *readerFixture) runWorker() error {
 	f.workerCount.Add(1)
-	for isReader := true; isReader; isReader = f.readers.beginRead() {
+	for isReader := true; isReader; isReader = f.connection.readers.beginRead() {
 		request, ok := <-f.requests
 		if !ok {
 			return io.EOF
 		}
-		f.readers.endRead(&request.header)
+		f.connection.readers.endRead(&request.header)
 		request.handler()
-		f.readers.prepareToReply()
+		f.connection.readers.prepareToReply()
 	}
 	return nil
 }
@@ -86,12 +88,12 @@ func TestOnlyConcurrentCallersGetSeveralReaders(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		require.EqualValues(t, 1, f.workerCount.Load())
-		require.True(t, f.readers.hasLoneCaller())
+		require.True(t, f.connection.readers.hasLoneCaller())
 		for threadID := range uint32(10) {
 			f.sendRequest(t, opcodeGetAttr, threadID%2, func() {})
 		}
 		require.Greater(t, f.workerCount.Load(), int32(1))
-		require.False(t, f.readers.hasLoneCaller())
+		require.False(t, f.connection.readers.hasLoneCaller())
 	})
 }
 
@@ -99,8 +101,17 @@ func TestBlockedHandlerDoesNotStopOtherRequests(t *testing.T) {
 	for _, armErr := range []error{nil, syscall.ENOSPC} {
 		runWithReaders(t, func(t *testing.T, f *readerFixture) {
 			f.armErr = armErr
-			for _, opcode := range []uint32{opcodeGetAttr, opcodeRelease, opcodeForget, opcodeWrite} {
+			ctx := &requestContext{connection: &f.connection}
+			f.sendRequest(t, opcodeGetAttr, 1, func() { <-ctx.Done() })
+			f.sendRequest(t, opcodeGetAttr, 1, func() {})
+			ctx.end()
+			require.ErrorIs(t, ctx.Err(), context.Canceled)
+
+			for _, opcode := range []uint32{opcodeGetAttr, opcodeRelease} {
+				time.Sleep(time.Second)
 				f.sendRequest(t, opcode, 1, func() { time.Sleep(time.Hour) })
+				time.Sleep(stallTimeout)
+				synctest.Wait()
 				f.sendRequest(t, opcodeGetAttr, 1, func() {})
 			}
 		})

@@ -12,7 +12,7 @@ import (
 const killPollInterval = 200 * time.Millisecond
 
 // requestContext ends with its request or the mount, or when the calling thread is killed. A handler that never asks for
-// that does not block, so the first use starts the timer.
+// that does not block, so the first use starts the timer and calls prepareToBlock.
 type requestContext struct {
 	connection *connection
 	interrupt  <-chan struct{}
@@ -49,6 +49,7 @@ func (c *requestContext) activate() context.Context {
 		c.cancel()
 	} else {
 		c.killTimer = time.AfterFunc(killPollInterval, c.cancelWhenKilled)
+		c.connection.readers.prepareToBlock()
 	}
 	return c.active
 }

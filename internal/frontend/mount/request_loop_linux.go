@@ -35,13 +35,13 @@ type requestLoop struct {
 	// cancelRequests ends the requests in progress.
 	cancelRequests func()
 	buffers        *bufferPool
-	readers        readerSet
+	readers        *readerSet
 	poller         requestPoller
 }
 
 func newRequestLoop(c *connection, handler fuse.RawFileSystem, options *fuse.MountOptions, buffers *bufferPool, cancelRequests func()) *requestLoop {
 	return &requestLoop{
-		protocol: fuse.NewProtocolServer(handler, options), device: c.prober.device,
+		protocol: fuse.NewProtocolServer(handler, options), device: c.prober.device, readers: &c.readers,
 		buffers: buffers, logger: c.logger, cancelRequests: cancelRequests, poller: requestPoller{backoffs: map[uint32]pollBackoff{}},
 	}
 }

@@ -51,6 +51,7 @@ type connection struct {
 	started  chan struct{}
 	watchdog watchdog
 
+	readers  readerSet
 	activity activityMonitor
 	// mappedCaches has the page caches with pages that a read can have as its destination.
 	mappedCaches     mappedCaches
