@@ -35,8 +35,10 @@ func TestRingOffsets(t *testing.T) {
 				f.runCase("FirstCallAfterRead", testFirstRingCallAfterRead)
 			} else {
 				f.runCase("RefusalWithoutDirectFlag", testRingIsRefusedWithoutDirectFlag)
-				f.runCase("DirectExtension", testDirectRingExtensionIsNotOverwritten)
 				f.runCase("LinkedRead", testLinkedRingReadIsRefused)
+			}
+			if !advancesRingOffset(f, unix.O_DIRECT) {
+				f.runCase("DirectExtension", testDirectRingExtensionIsNotOverwritten)
 			}
 			f.runCase("RefusalAtStaleSize", testRingRefusalKeepsAppendedData)
 			f.runCase("DirectExplicitOffsets", func(f *fixture) { testRingRepeatsExplicitOffset(f, unix.O_DIRECT) })
@@ -90,7 +92,7 @@ func testRingIsRefusedWithoutDirectFlag(f *fixture) {
 	f.requireContents("file", "Contents")
 }
 
-// The test is for a kernel that never advances the offset.
+// The test is for a kernel that does not advance the offset with O_DIRECT.
 func testDirectRingExtensionIsNotOverwritten(f *fixture) {
 	write := newRingCall(ringWriteOpcode)
 	for _, size := range []int{3, 5 * requestSize / 2} {

@@ -16,19 +16,20 @@ import (
 // The kernel splits a write into requests of a limited number of memory pages, and marks none of them. At the
 // first request of a traced call, the mount reads all the data from the caller's memory and commits it. The other
 // requests then have no effect (journal/split-writes.md). A request that is not known to be the first applies only its
-// own data. The data never decides which request it is, since it can repeat.
+// own data. The data never decides which request it is, since it can repeat. A later part of an append is committed
+// only if no other client has changed the file since before the first, so the bytes that the call reports are contiguous.
 
-// maxJoinedSize bounds the atomic part of a traced write, the count of an append or of a joinedRead, and the memory of all calls of either kind.
+// maxJoinedSize bounds the atomic part of a traced write, the count of a joinedRead, and the memory of all calls of either kind.
 const maxJoinedSize = 256 << 20
 
 // callRemainder is the part of a call that the kernel has yet to send, at the kernel's offsets.
 type callRemainder struct {
 	call        caller.DataCall
 	offset, end uint64
-	// limit is the offset, at most end, at which the mount ends the call.
-	limit uint64
 	// committedEnd is the end of the bytes that the call's first request has applied.
 	committedEnd uint64
+	// baseGeneration precedes the first part of an append whose committedEnd is less than end.
+	baseGeneration uint64
 }
 
 // splitWrites maps each thread that is between two requests of one call on a handle to its callRemainder.
@@ -97,13 +98,10 @@ func (c *splitCalls) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
 	}
 }
 
-// applyFunc applies data at the offset of the current request, or at the end of the file.
-type applyFunc func(data []byte, isAppend bool, part callPart) error
-
 // applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
-func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart, apply applyFunc) error {
-	isAppend, size := call.IsAppend, call.Size
+func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart) error {
+	c, isAppend, size := f.splitCalls, call.IsAppend, call.Size
 	switch {
 	case size == uint64(len(data)):
 	case isAppend && previous != nil && previous.mayBeAppend:
@@ -128,28 +126,42 @@ func (c *splitCalls) applyTracedWrite(ctx context.Context, opened *openHandle, i
 			data = whole
 		}
 	}
-	if err := apply(data, isAppend, callPart{mayContinue: uint64(len(data)) < joinedSize}); err != nil {
+	remainder := callRemainder{call: call, offset: in.Offset + uint64(in.Size), end: in.Offset + size, committedEnd: in.Offset + uint64(len(data))}
+	if isAppend && remainder.committedEnd < remainder.end {
+		info, err := f.volume.Stat(ctx, opened.fileID)
+		if err != nil {
+			return err
+		}
+		remainder.baseGeneration = info.PlaintextGeneration
+	}
+	if err := f.applyData(ctx, opened, in, data, isAppend, callPart{mayContinue: uint64(len(data)) < joinedSize}); err != nil {
 		return err
 	}
 	if size < uint64(in.Size) {
 		c.recordPart(in, isAppend)
-	}
-	remainder := callRemainder{call, in.Offset + uint64(in.Size), in.Offset + size, in.Offset + size, in.Offset + uint64(len(data))}
-	if isAppend { // Another client's append could separate a further part from the first.
-		remainder.limit = in.Offset + joinedSize
 	}
 	opened.splitWrites.recordRemainder(in.Pid, remainder)
 	return nil
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
-func (c *splitCalls) applyLaterPart(opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte, apply applyFunc) error {
-	if in.Offset+uint64(len(data)) > remainder.committedEnd {
-		if err := apply(data, remainder.call.IsAppend, callPart{mayBeLater: true, mayContinue: in.Offset+uint64(len(data)) < remainder.limit}); err != nil {
-			return err
-		}
+// A count that is less than len(data) ends the call.
+func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) (byteCount int, err error) {
+	end := in.Offset + uint64(len(data))
+	switch {
+	case end <= remainder.committedEnd:
+	case remainder.call.IsAppend:
+		byteCount = int(max(remainder.committedEnd, in.Offset) - in.Offset)
+		err = f.commitIfPrivate(ctx, opened, in, content.NewAppend(data[byteCount:]), end, remainder.baseGeneration)
+	default:
+		err = f.applyData(ctx, opened, in, data, false, callPart{mayBeLater: true, mayContinue: end < remainder.end})
 	}
-	remainder.offset += uint64(len(data))
-	opened.splitWrites.recordRemainder(in.Pid, remainder)
-	return nil
+	if err == nil {
+		remainder.offset = end
+		opened.splitWrites.recordRemainder(in.Pid, remainder)
+		return len(data), nil
+	} else if byteCount > 0 {
+		return byteCount, nil
+	}
+	return 0, err
 }

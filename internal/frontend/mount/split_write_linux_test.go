@@ -101,23 +101,53 @@ func testWriteEndsAtResourceLimit(f *fixture) {
 	f.requireContents("file", repeatByte(0, 5000*512))
 }
 
-func TestOversizedWriteReturnsItsAtomicPrefix(t *testing.T) {
+func TestOversizedAppendIsWhole(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipUnlessMountsMayTrace(t)
-	const maxAtomicSize = 256 << 20
+	const maxAtomicSize, tailSize = 256 << 20, 5 << 20
 	f := newFixture(t)
-	buffer, err := unix.Mmap(-1, 0, maxAtomicSize+2<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	buffer, err := unix.Mmap(-1, 0, maxAtomicSize+tailSize/2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, unix.Munmap(buffer)) })
-	for misalignment := range 2 { // The limit is at the start of a request, and then inside one.
+	tail := buffer[len(buffer)-tailSize:]
+	copy(tail, newRandomBytes(tailSize))
+	for misalignment := range 2 { // The atomic part ends at the start of a request, and then inside one.
 		file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND)
+		f.writeString(f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND), "earlier")
 		byteCount, err := unix.Write(int(file.Fd()), buffer[misalignment:])
 		require.NoError(t, err)
-		require.Equal(t, maxAtomicSize, byteCount)
+		require.Equal(t, len(buffer)-misalignment, byteCount)
 		f.writeString(file, "next")
-		require.EqualValues(t, maxAtomicSize+len("next"), f.statPath(f.onB("file")).Size)
+		require.EqualValues(t, len("earlier")+byteCount+len("next"), f.statPath(f.onB("file")).Size)
+		stored := make([]byte, tailSize)
+		f.requireWholeCall(unix.Pread, f.openFile(f.onB("file"), os.O_RDONLY), stored, int64(len("earlier")+byteCount-tailSize))
+		require.True(t, bytes.Equal(tail, stored))
 	}
+}
+
+// The test is not parallel, because the child processes of other tests would wait for the stopped mount.
+func TestOversizedAppendEndsAtForeignAppend(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	const maxAtomicSize, sharedSize = 256 << 20, 100
+	f := newFixture(t)
+	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
+	// The last request has sharedSize bytes of the atomic part, and a byte of the page that blocks it.
+	_, finish := f.startBlockedCall(startMount(t, f.cluster), 'a', func(buffer []byte) (int, error) {
+		return unix.Writev(int(log.Fd()), [][]byte{make([]byte, maxAtomicSize-sharedSize), buffer[:sharedSize], buffer[len(buffer)-1:]})
+	})
+	waitUntil(t, "the atomic part is committed", func() bool { return f.statPath(other.Name()).Size > 0 })
+	f.writeString(other, "b")
+	byteCount, err := finish()
+	require.NoError(t, err)
+	require.Equal(t, maxAtomicSize, byteCount)
+	f.writeString(log, "next")
+	stored := make([]byte, 2*sharedSize)
+	byteCount, err = unix.Pread(int(f.openFile(other.Name(), os.O_RDONLY).Fd()), stored, maxAtomicSize-sharedSize)
+	require.NoError(t, err)
+	require.Equal(t, repeatByte('a', sharedSize)+"bnext", string(stored[:byteCount]))
 }
 
 func TestOversizedOverwriteIsWhole(t *testing.T) {

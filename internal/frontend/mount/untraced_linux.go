@@ -65,7 +65,13 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened 
 		f.logger.Warn("refused an append that may need several requests, because its caller cannot be traced", "thread", in.Pid, "file", file.id, "size", in.Size)
 		return errnoError(syscall.EMSGSIZE)
 	}
-	err := f.applyInOrder(ctx, file, in, len(data), callPart{mayBeLater: true, mayContinue: true}, func() error { return f.commitIfPrivate(ctx, file, opened, in, data, mayBeAtEnd) })
+	change := content.NewWrite(data, int64(in.Offset))
+	if isAppend { // The kernel's size also omits this mount's write whose caller was killed.
+		change = content.NewExtension(data, int64(in.Offset))
+	}
+	err := f.applyInOrder(ctx, file, in, len(data), callPart{mayBeLater: true, mayContinue: true}, func() error {
+		return f.commitIfPrivate(ctx, opened, in, change, in.Offset+uint64(len(data)), opened.baseGeneration.Load())
+	})
 	if errors.Is(err, errOverwritten) {
 		opened.hasOverwrittenCall.Store(true) // io_uring continues a short write in a new call.
 		return errUntraced
@@ -79,16 +85,13 @@ func (f *fileSystem) mayBeFull(size uint32) bool {
 	return int(size) > f.requestSize-maxPartialPages*os.Getpagesize()
 }
 
-func (f *fileSystem) commitIfPrivate(ctx context.Context, file *node, opened *openHandle, in *fuse.WriteIn, data []byte, mayBeAtEnd bool) error {
+// commitIfPrivate commits a change up to end, unless another client has changed the file since baseGeneration.
+func (f *fileSystem) commitIfPrivate(ctx context.Context, opened *openHandle, in *fuse.WriteIn, change content.Change, end, baseGeneration uint64) error {
 	if err := opened.file.Sync(ctx); err != nil {
 		return err
 	}
-	change := content.NewWrite(data, int64(in.Offset))
-	if mayBeAtEnd && in.Flags&syscall.O_APPEND != 0 { // The kernel's size also omits this mount's write whose caller was killed.
-		change = content.NewExtension(data, int64(in.Offset))
-	}
-	defer f.volume.CountExtension(ctx, file.kernel.getMinimumSize(), in.Offset+uint64(len(data)))()
-	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, opened.baseGeneration.Load())
+	defer f.volume.CountExtension(ctx, f.nodes.get(in.NodeId).kernel.getMinimumSize(), end)()
+	err := opened.file.RequireHistory(f.describeWriter(in)).CommitIfPrivate(ctx, opened.fileID, content.Batch{change}, baseGeneration)
 	if errors.Is(err, errcode.Conflict) {
 		return errUntraced
 	}

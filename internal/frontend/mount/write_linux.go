@@ -21,6 +21,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), f.cache.writeMappedPages(f.nodes.get(in.NodeId), f.handles.get(in.Fh), in.Offset, data)
 	}
+	byteCount := len(data)
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition
@@ -30,9 +31,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		f.splitCalls.readParts.Remove(in.Pid) // The thread's last read has returned.
 		opened := f.handles.get(in.Fh)
 		position.previous = f.splitCalls.takePreviousPart(in)
-		if position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in); position.remainder != nil {
-			data = data[:min(uint64(len(data)), position.remainder.limit-in.Offset)] // A short count ends the call.
-		}
+		position.remainder = opened.splitWrites.takeRemainder(ctx, opened, in)
 		position.mayBeAtEnd = file.kernel.beginWrite(opened.getOrigin(in.Pid), in.Offset, in.Offset+uint64(len(data)))
 		defer func() {
 			if end == 0 && (position.previous != nil || position.remainder != nil) {
@@ -41,32 +40,25 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 			f.finishDirectWrite(file, in.Pid, end, position.mayBeAtEnd)
 		}()
-		err := f.applyWrite(ctx, opened, in, data, position)
+		var err error
+		if position.remainder != nil {
+			byteCount, err = f.applyLaterPart(ctx, opened, in, *position.remainder, data)
+		} else {
+			err = f.applyWrite(ctx, opened, in, data, position)
+		}
 		if err == nil && in.Flags&syscall.O_DSYNC != 0 { // O_SYNC includes the bit of O_DSYNC.
 			err = opened.file.CheckCommitted(ctx)
 		}
 		if err == nil {
-			end = in.Offset + uint64(len(data))
+			end = in.Offset + uint64(byteCount)
 		}
 		return err
 	})
-	return uint32(len(data)), status
+	return uint32(byteCount), status
 }
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
 func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, position requestPosition) error {
-	file := f.nodes.get(in.NodeId)
-	apply := func(data []byte, isAppend bool, part callPart) error {
-		if isAppend { // It holds the inode's lock alone.
-			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewAppend(data), in.Flags)
-		}
-		return f.applyInOrder(ctx, file, in, len(data), part, func() error {
-			return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewWrite(data, int64(in.Offset)), in.Flags)
-		})
-	}
-	if position.remainder != nil {
-		return f.splitCalls.applyLaterPart(opened, in, *position.remainder, data, apply)
-	}
 	call, isTraced := describeWrite(opened, in).TraceCall(ctx)
 	// io_uring can send a write while its thread returns from one with RWF_APPEND, whose own requests are at the kernel's size.
 	isOtherCall := call.IsAppend && in.Flags&syscall.O_APPEND == 0 && !position.mayBeAtEnd && position.previous == nil
@@ -74,16 +66,27 @@ func (f *fileSystem) applyWrite(ctx context.Context, opened *openHandle, in *fus
 		if !opened.offsets.admitTracedWrite(call) {
 			return errUntraced
 		}
-		return f.splitCalls.applyTracedWrite(ctx, opened, in, call, data, position.previous, apply)
+		return f.applyTracedWrite(ctx, opened, in, call, data, position.previous)
 	}
 	err := ctx.Err()
 	if err == nil {
-		err = f.applyUntracedWrite(ctx, file, opened, in, call, data, position.mayBeAtEnd)
+		err = f.applyUntracedWrite(ctx, f.nodes.get(in.NodeId), opened, in, call, data, position.mayBeAtEnd)
 	}
 	if err == nil {
 		f.splitCalls.recordPart(in, position.mayBeAtEnd && call.Number != unix.SYS_IO_URING_ENTER) // No traced call continues one of io_uring.
 	}
 	return err
+}
+
+// applyData applies data at the offset of a traced request, or at the end of the file.
+func (f *fileSystem) applyData(ctx context.Context, opened *openHandle, in *fuse.WriteIn, data []byte, isAppend bool, part callPart) error {
+	file := f.nodes.get(in.NodeId)
+	if isAppend { // It holds the inode's lock alone.
+		return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewAppend(data), in.Flags)
+	}
+	return f.applyInOrder(ctx, file, in, len(data), part, func() error {
+		return f.applyChange(ctx, file, f.describeWriter(in), opened, content.NewWrite(data, int64(in.Offset)), in.Flags)
+	})
 }
 
 // applyChange applies a write or append, which write-back may buffer. flags are those of its WRITE request. A file with
