@@ -7,7 +7,7 @@ package mount
 //   - Without O_DIRECT, those of io_uring, unless they append through a write-only descriptor.
 //   - Without O_DIRECT, a read that may be one of io_uring, unless it starts past the start of each earlier such read.
 //
-// ext4 does advance the offset of a write with O_DIRECT that extends the file. So on a kernel that never advances it, the mount
+// ext4 does advance the offset of a write with O_DIRECT that extends the file. So on a kernel that does not, the mount
 // also refuses a write, traced or not, that may use the descriptor's offset where such an extension may have started.
 
 import (

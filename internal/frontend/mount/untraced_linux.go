@@ -57,7 +57,7 @@ func (f *fileSystem) applyUntracedWrite(ctx context.Context, file *node, opened 
 		!opened.offsets.admitRequest(request, getRequestSource(request, call)) {
 		return errUntraced
 	}
-	if !isAppend && in.Flags&unix.O_DIRECT != 0 && !f.ringOffsets.areAdvanced(ctx, 0) && getRequestSource(request, call) != sourceNotRing &&
+	if !isAppend && in.Flags&unix.O_DIRECT != 0 && !f.ringOffsets.areAdvanced(ctx, in.Flags) && getRequestSource(request, call) != sourceNotRing &&
 		!opened.offsets.admitDirectWrite(request, in.Offset+uint64(len(data)) > file.kernel.getMinimumSize()) {
 		return errUntraced
 	}
