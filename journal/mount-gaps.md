@@ -41,7 +41,7 @@ changed the root while earlier mounts still had leases on it.
 ## Result
 
 Three alternating runs on an idle VM with 32 vCPUs, with leases. The third release ran alone. This one ran beside an idle CephFS, and the host delayed its runs' CPUs for 14 to 59 s instead of 1 to 4 s.
-That may explain the factors below 1, but it was not examined.
+[A later entry](mount-latency.md) has the causes of the factors below 1.
 
 | Work | CephFS | Third release | Now | Factor over that release |
 | --- | --- | --- | --- | --- |

@@ -14,6 +14,7 @@ Refusing all writes would break fio again. Remembering only the last extension w
 An explicit offset in the range is refused if it equals the descriptor's, as when a program rewrites the header of a file that it has just created, or if `fdinfo` is unreadable.
 Three tests did that, and now create the file first or move the descriptors' offsets.
 
-**Open.** Linux 6.1 and 6.12 lose the offset with `O_DIRECT` too. The check is off there, because it would refuse programs that work, and was not tested on them.
+**Linux 6.1 and 6.12** lose the offset only with `O_DIRECT`, and the check was at first off there. It now follows the mount's measurement for `O_DIRECT`, at the same cost.
+Under QEMU, the test's second write was accepted on 6.1.197 and 6.12.124 before that change, and refused after it.
 
 **Test.** `TestRingOffsets/*/DirectExtension`.

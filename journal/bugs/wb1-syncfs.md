@@ -17,4 +17,4 @@ Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk`, because any other serv
 
 **Test.** `TestEndOfMount/Syncfs` is expected to fail.
 
-The report fs7 is this bug. It is still open.
+The report fs7 is this bug. It is still open: a later build of Linux 7.3 still offered protocol 7.46 in its `INIT`. For a mount without `CAP_SYS_ADMIN`, as the unit's, no row above can work, because the call returns while the mount is stopped.

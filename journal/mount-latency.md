@@ -1,0 +1,58 @@
+# The latency of a lone caller of the mount
+
+## Problem
+
+Lone writes, reads, truncates and `stat` ran at [0.75 to 0.96 times](mount-gaps.md#result) the rate of 2009b4a, and nobody knew why.
+
+## Method
+
+Consecutive runs on the shared machine differed by up to 4 times. So all builds were mounted at once, on volumes of one cluster, and one thread gave them batches of 10 to 50 calls in random order.
+Within one such run, a build's ratio repeats to about 5%. Each process's CPU time and context switches are from `/proc/PID/task/*/schedstat`.
+Everything ran on 4 of 32 AMD EPYC vCPUs, at a load average of 30 to 50, with the cluster on tmpfs, leases on, and `GOMAXPROCS=16` in the mounts.
+
+## Causes
+
+| Per call | 2009b4a | 2b825fd1 | Cause |
+| --- | --- | --- | --- |
+| FUSE requests of root's `stat` at depth 5 | 6 | 11 | `default_permissions` is always on, so that [`..` follows a move](mapping-rules.md). With `--allow-other` both send 11, and the newer was 1.1 times as fast. |
+| Calls to servers: write, truncate pair, read | 2.4, 4, 2 | The same | |
+| Latency of an uncached 4 KiB read, µs | 502 | 582 | Each request that blocked [started another reader](mount-requests.md#one-reader), which woke a thread before the call was sent. |
+| Context switches of the mount for two truncates | 21.5 | 27.5 | That, and the check for a stall every 2 ms |
+| Files of `/proc` that a write opens | 1 | 2 | `fdinfo` tells a call from the requests of `io_uring`. |
+| Context switches of the storage servers for a write | 19 | 21 to 25 | An executor blocks in `epoll_wait`, and Go's monitor thread polls meanwhile: 10.5 sleeps instead of 6.2. The same mount was 3 to 6% slower on the newer servers. Not changed here. |
+
+## Each change by itself
+
+Median rate over that of 2009b4a, on servers of 2009b4a. A cell has one value per run.
+
+| Mount | Write and `fdatasync` | Two truncates | Read | Root's `stat` | Root's open, read, close |
+| --- | --- | --- | --- | --- | --- |
+| 2b825fd1 | 0.95, 0.99, 0.92 | 0.86, 1.01, 0.95 | 0.86, 0.84, 0.88 | 0.65, 0.73, 0.61 | 0.79, 0.90, 0.77 |
+| With the files of `/proc` kept open | 0.95 | 0.86 | 0.86 | | |
+| That, and `epoll` reports a waiting request | 1.00 | 0.90 | 0.94, 0.92 | 0.66 | 0.80 |
+| The second row, and a poll of 60 µs | 0.93 | 0.88 | 0.89, 0.89 | 0.77 | 1.23 |
+| The second row, and a poll of 150 µs | | | 0.91 | 1.46 | 1.24 |
+| All, with `epoll` armed in every request and no timer (ALWAYS_HASH) | 1.08, 1.00 | 1.08, 1.12 | 0.98, 0.98 | 1.30, 1.19 | 1.44, 1.33 |
+| **All, with `epoll` armed once a handler blocks, and a timer that each request postpones** | 0.97 | 1.12 | 0.96 | 1.26 | 1.62 |
+
+The open files of `/proc` cut the trace from 14% of the request loop's CPU time to 6%, but the latency does not show it.
+
+The sixth row has less code, but two `epoll_ctl` calls per request and a wakeup after each `close`. With all processes on one CPU, its `stat` ran at 0.89 times the rate of 2b825fd1 and its open, read and close at 0.74.
+The last row had 1.02 and 0.96.
+
+**Polling** [was tried before](mount-requests.md#one-reader), and made `stat` slower. A poll times out whenever the caller waits for the polling CPU, so each opcode now backs off exponentially. With the poll, a `stat` takes
+1.7 context switches of the mount instead of 14, and the same CPU time. The first backoff counted a request that was already waiting as a success, which on one CPU is nearly every one.
+
+## Wrong guesses
+
+- With `GOMAXPROCS=4`, 2009b4a had 2.6 context switches per read instead of 6.8. I looked for the four extra ones in the new code. With 16, both have 7, so they are wakeups of idle Go processors, which its blocked readers had probably occupied.
+- In consecutive runs `epoll` looked like a loss, because it adds context switches. They are not on the caller's path.
+
+## Result
+
+RESULT
+
+## What limits the rest
+
+Root's `stat` needs its 11 requests. Where it shares one CPU with the mount, nothing polls, and it runs at 0.80 times the rate of 2009b4a.
+A lone read or write is two or three round trips, in which each reply passes from a connection's goroutine to the caller's. A fifth of the mount's CPU time is Go's scheduler, and an eighth its monitor thread.
