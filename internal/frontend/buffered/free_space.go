@@ -59,10 +59,7 @@ func (v *Volume) newSpaceLimits() []*spaceLimit {
 	const unlimitedBlocks = math.MaxInt64 / 2
 	fetchQuota := func(ctx context.Context) (int64, error) {
 		freeBlocks, err := v.GetFreeQuotaBlocks(ctx)
-		if freeBlocks != math.MaxUint64 { // Another client can use any quota at once, with a hole.
-			return 0, err
-		}
-		return unlimitedBlocks, err
+		return int64(min(freeBlocks, unlimitedBlocks)) - marginBlocks, err
 	}
 	fetchCapacity := func(ctx context.Context) (int64, error) {
 		capacity, err := v.GetClusterCapacity(ctx)
