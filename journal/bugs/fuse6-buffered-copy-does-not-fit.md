@@ -30,3 +30,23 @@ Only a reservation or a commit per `write` excludes it, and the latter is the de
 up to ten times as frequent once the estimate is exceeded, and each wait ends after 1 s. Writes are then as slow as on a default mount, and a rewrite can take several generations.
 
 **Tests.** `TestWriteThatExceedsQuotaFails`, `TestOverwritesSucceedAtFullQuota`, `TestChangeFailsIfItsHoleExceedsTheQuota`, whose four cases failed with the first fix, `TestHolesWithoutQuotaAndOverwritesAreBuffered`, `testTruncateAfterLostCopy`.
+
+## An attempt: buffer nothing on a volume with a quota
+
+QUOTA_HASH has it, and the next commit removes it. On real processes, a mount wrote 2 MB, one of these events followed, and it closed the file.
+
+| Event | Today | With the attempt |
+| --- | --- | --- |
+| A quota of 4 GiB is lowered to 1 MiB | `close` gets `ENOSPC` | Kept |
+| Another mount takes that quota with a hole | `close` gets `ENOSPC` | Kept, and the truncate fails |
+| A volume without a quota gets one of 1 MiB | `close` gets `ENOSPC` | The same |
+
+| MB/s with `fsync` under a quota of 100 GiB, three alternating runs on one busy machine | Today | With the attempt |
+| --- | --- | --- |
+| Writes of 4 KiB | 50, 45, 48 | 2.2, 2.3, 2.2 |
+| Writes of 1 MiB | 161, 215, 159 | 97, 96, 94 |
+
+It was not kept. It leaves the third row, and elsewhere it equals omitting `--write-back`, which at 30 ms is [13 to 200 times slower](../write-back.md#measurements).
+
+No change of the client alone can close that row: a shard must refuse growth past an exact quota, and cannot tell an earlier buffered write from a later one unless a request preceded it.
+A held sparse file does not reserve either, because a lowered quota refuses growth whatever is freed. **A reservation remains untried:** a record per session and shard that counts as usage, and that commits consume.
