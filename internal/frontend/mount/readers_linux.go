@@ -39,7 +39,7 @@ type readerSet struct {
 	// watcher is armed only while readerCount is 0.
 	watcher requestWatcher
 	isArmed bool
-	// stallTimer is reset by each request.
+	// stallTimer is reset by each request and reply.
 	stallTimer *time.Timer
 }
 
@@ -132,6 +132,7 @@ func (s *readerSet) hasLoneCaller() bool {
 func (s *readerSet) prepareToReply() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.stallTimer.Reset(stallTimeout) // The write of the reply can block too.
 	s.disarmWatcher()
 }
 

@@ -118,6 +118,19 @@ func TestBlockedHandlerDoesNotStopOtherRequests(t *testing.T) {
 	}
 }
 
+func TestBlockedReplyDoesNotStopOtherRequests(t *testing.T) {
+	runWithReaders(t, func(t *testing.T, f *readerFixture) {
+		f.sendRequest(t, opcodeRead, 1, func() {
+			time.Sleep(time.Second)
+			f.connection.readers.prepareToReply()
+			time.Sleep(time.Hour)
+		})
+		time.Sleep(time.Second + stallTimeout)
+		synctest.Wait()
+		f.sendRequest(t, opcodeGetAttr, 1, func() {})
+	})
+}
+
 func TestDeviceWatcherReportsInputOnlyWhileArmed(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
