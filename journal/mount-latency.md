@@ -32,7 +32,7 @@ Median rate over that of 2009b4a, on servers of 2009b4a. A cell has one value pe
 | That, and `epoll` reports a waiting request | 1.00 | 0.90 | 0.94, 0.92 | 0.66 | 0.80 |
 | The second row, and a poll of 60 µs | 0.93 | 0.88 | 0.89, 0.89 | 0.77 | 1.23 |
 | The second row, and a poll of 150 µs | | | 0.91 | 1.46 | 1.24 |
-| All, with `epoll` armed in every request and no timer (ALWAYS_HASH) | 1.08, 1.00 | 1.08, 1.12 | 0.98, 0.98 | 1.30, 1.19 | 1.44, 1.33 |
+| All, with `epoll` armed in every request and no timer | 1.08, 1.00 | 1.08, 1.12 | 0.98, 0.98 | 1.30, 1.19 | 1.44, 1.33 |
 | **All, with `epoll` armed once a handler blocks, and a timer that each request postpones** | 0.97 | 1.12 | 0.96 | 1.26 | 1.62 |
 
 The open files of `/proc` cut the trace from 14% of the request loop's CPU time to 6%, but the latency does not show it.
@@ -47,10 +47,6 @@ The last row had 1.02 and 0.96.
 
 - With `GOMAXPROCS=4`, 2009b4a had 2.6 context switches per read instead of 6.8. I looked for the four extra ones in the new code. With 16, both have 7, so they are wakeups of idle Go processors, which its blocked readers had probably occupied.
 - In consecutive runs `epoll` looked like a loss, because it adds context switches. They are not on the caller's path.
-
-## Result
-
-RESULT
 
 ## What limits the rest
 
