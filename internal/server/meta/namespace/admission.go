@@ -11,9 +11,10 @@ import (
 )
 
 // Every commit and linearizable read of a shard waits until the log ahead of it has applied. So the log gets as many name changes
-// as keep that wait at changeDelay, and the others wait outside. See journal/admission.md and journal/creation-cost.md.
+// as keep that wait at changeDelay, and the others wait outside. It must exceed the 5 ms that scheduling alone takes on a busy server.
+// See journal/admission.md and journal/creation-cost.md.
 const (
-	changeDelay         = 5 * time.Millisecond
+	changeDelay         = 15 * time.Millisecond
 	minUnappliedChanges = 64
 	maxUnappliedChanges = 4096
 )
