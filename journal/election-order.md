@@ -36,3 +36,10 @@ Five metadata servers with nine shards as processes on 4 CPUs of a busy machine,
 
 In the last run, every second after the kill had a call of over 0.13 s, and a new preferred leader had taken a shard; I did not find out which of that and the machine's load caused the 0.57 s. These runs precede the last two changes.
 In virtual time, `TestShardsOfFailedLeaderAreSpreadPromptly` bounds the elections at 0.55 s after a crash and 0.95 s after a hang, and finds 2, 2, 2 and 3 shards 0.5 s later.
+
+With all changes, on 5 + 24 + 13 busy machines with 7,400 clients at 16,000 mutations/s, the longest call was 1.2 s, at the kill, and 1.1 s after the return (one run). The full size was not repeated.
+
+## Open
+
+In two runs on those machines, two servers handed their shards over as starved within 2 s of each other, while thousands of clients connected. The three others then led all shards for the cooldown of 30 s. Nothing recorded
+whether handshakes, a collection or the host delayed their ticks. A longer wait before that handover would delay it for a server that is really starved, and a shorter cooldown would return shards to one sooner. Neither was tried.

@@ -3,7 +3,7 @@ package consensus
 // Proposals, reads and messages only queue. A round, on the executor, turns the queues of all groups into entries, read
 // index requests and one message per peer, and its records share one write of the log. So the cost of Raft is per round.
 // Under load, entries and read index requests therefore start at intervals, without waiting for earlier ones. Responses
-// never wait for that interval (journal/round-pacing.md).
+// do not wait for that interval (journal/round-pacing.md).
 
 import (
 	"sync/atomic"

@@ -8,14 +8,9 @@ import (
 )
 
 // startExecutors also creates the RPC server. The first executor runs Raft, applies commits and has the connections of the
-// metadata servers. The others, if there are any, share the remaining connections. The first is then not paced, because a commit
-// passes it four times.
+// metadata servers. The others, if there are any, share the remaining connections.
 func (s *Server) startExecutors() {
-	count := executor.GetDefaultCount()
-	if count > 1 {
-		s.executors = append(s.executors, executor.New())
-	}
-	for len(s.executors) < count {
+	for range executor.GetDefaultCount() {
 		s.executors = append(s.executors, s.pacer.NewExecutor())
 	}
 	s.pool.SetExecutor(s.executors[0])
