@@ -35,9 +35,11 @@ its floor of 64, and a volume at about 5,300 creations/s, with any applier.
 It now follows the time from an entry's commit until it has applied, which is the wait that it is meant to bound. On the virtual clock, after the round has grown from 2 to 40 ms under 300 clients, 189 creations complete
 per round instead of 54 (`TestLongerRoundsAdmitMoreCreations`). The cost is that it no longer slows an import that lengthens the round in other ways, such as by filling the leader's network.
 
-**With a target of 5 ms, 29 servers reached only 6,500 creations/s** beside 16,000 mutations/s of `mixed` (one run, on busy hosts), with seconds from 2,700 to 9,600. The profiled applier spent a quarter of its time on them, and a creation
+**With a target of 5 ms, 29 servers reached only 6,500 creations/s** beside 16,000 mutations/s of `mixed` (one run, on busy hosts), with seconds from 2,600 to 11,000. The profiled applier spent a quarter of its time on them, and a creation
 waited 340 ms. So the limit stayed between 64 and about 150, by calculation. I infer that the waits for a processor and for the prefetch workers alone take about 5 ms there: without an import, an entry applies 1.3 to 2.3 ms
 after its commit, and 6 to 8 under overload. The target is now 15 ms, against a p99 of 75 for `mixed` alone. That value was chosen without a further run on many machines.
+The five slowest seconds were consecutive. A write-back was due then, and one metadata machine lost 15 to 33% of its CPU time to its host; the data cannot separate the two.
+With 15 ms, scale2 passed twice here, with medians of 65 and 31 ms and p95s of 173 and 150.
 
 A floor of as many changes as the applier needs 15 ms for would also hold through stalls of other causes. It was not built, because on a saturated machine even a floor of 128 [did not protect the reads](admission.md#logs).
 
