@@ -17,4 +17,4 @@ A doubtful deletion makes its blocks unconfirmed, and does not wait for the shar
 
 - An old `ADDED` would confirm a new copy and drop its operation, which may still commit. So outside a primary the feed confirms nothing.
 - A put of blocks that are still stored must pass them to its operation. The first fix changed only the index, which is durable at the next checkpoint, so a crash before it let a replayed deletion erase them.
-  Such a put now writes a new record. That costs a second write for a copy that arrives after its blocks were confirmed, which also needs space. A repetition by the same operation still writes nothing.
+  A standby now takes a checkpoint before it acknowledges such a put. My first attempt (7251798b) wrote a new record instead. That was [wrong](bugs/rev4-put-replaces-live-block.md).

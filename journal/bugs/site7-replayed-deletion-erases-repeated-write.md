@@ -7,4 +7,4 @@ Found by a model testing the mirror.
 - **Fix:** each deletion has a time that precedes the shard's decision. Unless the cluster has been a primary since then, it only makes the blocks unconfirmed, and the resolution of orphans
   asks the shard about the stored copy and its operation. [The design](../repeated-writes.md).
 - **Cost:** a standby asks its shard once for each stored and each deleted fragment, deletes up to 2 s later, and erases superseded blocks in place. A primary does so only for the replay after a start.
-- **Tests:** `TestReplayedDeletionSparesRepeatedWrite`, `TestDeletionOfAnyAgeSparesPendingPut`, `TestOperationOfRepeatedPutSurvivesCrash`.
+- **Tests:** `TestReplayedDeletionSparesRepeatedWrite`, `TestDeletionOfAnyAgeSparesPendingPut`, `TestRepeatedPutKeepsBytesAndPersistsOperation`.

@@ -112,6 +112,14 @@ func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volu
 		return err
 	}
 	request.IsForked = true
+	stored, err := session.CallCluster(ctx, m.standby.Client, wire.GetVolume, &wire.GetVolumeRequest{Name: volume.Name, IncludeDeleted: true, AfterEpoch: ^uint32(0)})
+	if err != nil {
+		return err
+	}
+	if stored.HasLostNames {
+		m.options.Logger.Warn("the standby has lost the volume's names, so no backup can keep its unmirrored changes", "volume", volume.Name)
+		return nil
+	}
 	return m.backUpVolume(ctx, volume, own, min(request.Checkpoint, request.SnapshotFloor), epoch)
 }
 

@@ -168,9 +168,11 @@ type ShardQueryResponse struct {
 	// The sum of TrashSummary.reclaimable_block_count over the volumes whose trees the shard has.
 	TrashBlocks uint64 `protobuf:"varint,81,opt,name=trash_blocks,json=trashBlocks,proto3" json:"trash_blocks,omitempty"`
 	// A file of sweep_volume awaits a sweep.
-	HasSweeps     bool `protobuf:"varint,82,opt,name=has_sweeps,json=hasSweeps,proto3" json:"has_sweeps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSweeps bool `protobuf:"varint,82,opt,name=has_sweeps,json=hasSweeps,proto3" json:"has_sweeps,omitempty"`
+	// The shard has restarted empty, and the cluster group may not have marked its volumes yet.
+	HasUnreportedLoss bool `protobuf:"varint,160,opt,name=has_unreported_loss,json=hasUnreportedLoss,proto3" json:"has_unreported_loss,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardQueryResponse) Reset() {
@@ -290,6 +292,13 @@ func (x *ShardQueryResponse) GetTrashBlocks() uint64 {
 func (x *ShardQueryResponse) GetHasSweeps() bool {
 	if x != nil {
 		return x.HasSweeps
+	}
+	return false
+}
+
+func (x *ShardQueryResponse) GetHasUnreportedLoss() bool {
+	if x != nil {
+		return x.HasUnreportedLoss
 	}
 	return false
 }
@@ -537,7 +546,7 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\fhistory_keys\x18F \x03(\fR\vhistoryKeys\x12%\n" +
 	"\x0ecommit_barrier\x18G \x01(\bR\rcommitBarrier\x12!\n" +
 	"\fsweep_volume\x18P \x01(\x06R\vsweepVolumeB\x12\n" +
-	"\x10_snapshot_volume\"\xb4\x04\n" +
+	"\x10_snapshot_volume\"\xe5\x04\n" +
 	"\x12ShardQueryResponse\x12\x1f\n" +
 	"\vused_blocks\x18\x01 \x03(\x04R\n" +
 	"usedBlocks\x12'\n" +
@@ -554,7 +563,8 @@ const file_cross_shard_proto_rawDesc = "" +
 	"trashMarks\x12!\n" +
 	"\ftrash_blocks\x18Q \x01(\x04R\vtrashBlocks\x12\x1d\n" +
 	"\n" +
-	"has_sweeps\x18R \x01(\bR\thasSweeps\"`\n" +
+	"has_sweeps\x18R \x01(\bR\thasSweeps\x12/\n" +
+	"\x13has_unreported_loss\x18\xa0\x01 \x01(\bR\x11hasUnreportedLoss\"`\n" +
 	"\x11TombstoneDelivery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\acommand\x18\x02 \x01(\v2\x1b.blindfs.DeleteFilesCommandR\acommand\"k\n" +

@@ -167,6 +167,18 @@ func (m *ShardQueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreportedLoss {
+		i--
+		if m.HasUnreportedLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasSweeps {
 		i--
 		if m.HasSweeps {
@@ -628,6 +640,9 @@ func (m *ShardQueryResponse) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashBlocks))
 	}
 	if m.HasSweeps {
+		n += 3
+	}
+	if m.HasUnreportedLoss {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1482,6 +1497,26 @@ func (m *ShardQueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSweeps = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreportedLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreportedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

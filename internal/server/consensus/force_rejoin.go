@@ -175,7 +175,8 @@ func newLostShardsError(shards []uint32) error {
 		"or name them in --lost-shards of 'blindfs cluster force-rejoin', which erases their files", shards)
 }
 
-func (n *Node) isShardLost(index uint32) bool {
+// IsShardLost reports whether the last forced rejoin since this server's start has allowed a shard to restart empty.
+func (n *Node) IsShardLost(index uint32) bool {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
 	return slices.Contains(n.rejoin.lostShards, index)

@@ -73,7 +73,7 @@ func (r *logRecovery) prepare(s survey, isObsolete bool) error {
 	if g.index == 0 && !hasLog {
 		return errors.New("no metadata server that this one knows has a log of group 0: start one that has, or restore the backups")
 	}
-	if !hasLog && !g.node.isShardLost(g.index) {
+	if !hasLog && !g.node.IsShardLost(g.index) {
 		return newLostShardsError([]uint32{g.index})
 	}
 	if g.index == 0 {

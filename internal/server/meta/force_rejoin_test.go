@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
@@ -279,10 +280,13 @@ func TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost(t *testing.T) {
 // requireLostNames checks that s.volume never appears empty, from the restart of its shard on, and then replaces it by a new volume.
 func (s *recoveryScenario) requireLostNames() {
 	ctx := s.Context()
+	var creation errgroup.Group
+	creation.Go(func() error { return s.admin.CreateVolume(ctx, "replacement") })
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		_, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
 		require.Error(s, err, "a volume whose names were lost is listed as empty")
 	}
+	require.NoError(s, creation.Wait())
 	s.connect()
 	_, _, err := s.volume.ReadDirectory(ctx, format.RootID, nil)
 	require.ErrorIs(s, err, errcode.DataMissing)
@@ -299,7 +303,6 @@ func (s *recoveryScenario) requireLostNames() {
 	require.Contains(s, report.MetadataProblems[0], simcluster.VolumeName)
 
 	require.NoError(s, s.admin.DeleteVolume(ctx, simcluster.VolumeName))
-	require.NoError(s, s.admin.CreateVolume(ctx, "replacement"))
 	s.volume = s.openVolume("replacement")
 	clear(s.files)
 	s.requireFiles(s.volume, s.files)

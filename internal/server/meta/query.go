@@ -64,6 +64,7 @@ func answerQuery(reader kv.Reader, query *wire.ShardQuery) (*wire.ShardQueryResp
 		keys := content.ListSweeps(reader, content.FileKey{Volume: volume}, 1)
 		response.HasSweeps = len(keys) > 0 && keys[0].Volume == volume
 	}
+	response.HasUnreportedLoss = content.GetEmptyRecoveryNumber(reader) > 0
 	if query.ListClonedSessions {
 		response.ClonedSessions = session.ListCloned(reader)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
 // Recover implements consensus.Recoverer.
@@ -131,6 +132,18 @@ func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer
 		_, err = s.refreshGates(ctx)
 	}
 	return &wire.Empty{}, err
+}
+
+// checkLossReported precedes the creation of a volume in shard. It fails while markLostVolumes would include that volume.
+func (s *service) checkLossReported(ctx context.Context, shard uint32) error {
+	if !s.node.IsShardLost(shard) {
+		return nil
+	}
+	response, err := routing.Call(ctx, s.config.Router, shard, wire.QueryShard, &wire.ShardQuery{Shard: shard})
+	if err != nil || response.HasUnreportedLoss {
+		return errcode.New(errcode.Unavailable, "shard %d was declared lost, and has not finished its recovery", shard)
+	}
+	return nil
 }
 
 // VolumeFacts is what a shard's repair compares its own records of a volume with.

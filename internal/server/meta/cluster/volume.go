@@ -194,6 +194,9 @@ func (s *service) handleCreateVolume(ctx context.Context, origin *rpc.Mutation, 
 	if err := validateVolume(volume); err != nil {
 		return nil, err
 	}
+	if err := s.checkLossReported(ctx, format.GetVolumeShard(format.VolumeID(volume.Id), s.config.ShardCount)); err != nil {
+		return nil, err
+	}
 	if devices, _ := parseMembers(volume.Id, volume.Members); chain.IsGroupName(volume.Name) || chain.HasNameFolding(volume.Keyring) || slices.ContainsFunc(devices, device.needsFeatureLevel3) {
 		if err := s.requireLevelEverywhere(ctx); err != nil {
 			return nil, err

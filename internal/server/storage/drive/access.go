@@ -134,6 +134,14 @@ func (s *Set) Checkpoint(group uint32) (err error) {
 	return err
 }
 
+// GetRepeatedPutCount sums that of the stores that hold group.
+func (s *Set) GetRepeatedPutCount(group uint32) (count uint64) {
+	for _, store := range s.getHolders(group) {
+		count += store.GetRepeatedPutCount()
+	}
+	return count
+}
+
 // Scrub verifies every live block now, at full speed.
 func (s *Set) Scrub(ctx context.Context) (err error) {
 	for _, store := range listStores(s.copyDrives()) {

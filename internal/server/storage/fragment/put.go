@@ -195,9 +195,13 @@ func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error)
 	if h.blocks = h.blocks.AndNot(live); !live.IsEmpty() && h.operation != (Operation{}) {
 		e.next.unconfirmed, e.next.operation, e.next.putTime = e.next.unconfirmed.Or(live), h.operation, s.options.WallClock().UnixNano()
 		s.finishEdit(e)
+		s.repeatedPutCount.Add(1)
 	}
 	return e, nil
 }
+
+// GetRepeatedPutCount returns the number of puts that have passed live blocks to their operation. Only a checkpoint makes that durable.
+func (s *Store) GetRepeatedPutCount() uint64 { return s.repeatedPutCount.Load() }
 
 // applyPut adds a durable put record to the index. The record's blocks replace any live copies, which
 // exist after concurrent puts or when a crash has undone the detection of damage. The skipped blocks

@@ -113,6 +113,7 @@ type Store struct {
 	gaps map[segmentlog.Position]gap
 	// compactedIndexBytes is the index size after its last manual compaction.
 	compactedIndexBytes atomic.Int64
+	repeatedPutCount    atomic.Uint64
 
 	mutex       priorityMutex
 	err         error
