@@ -21,7 +21,7 @@ At 40,000/s two metadata servers gave up their groups for slowness, the other th
 | ms | Share that has it | p50: median process / 90% / last | p99 | Mean | Mean in the slowest 1% | Limit |
 | --- | --- | --- | --- | --- | --- | --- |
 | **A mutation** | | **30.5** / 73 / 166 | **106** / 223 / 571 | 50.4 | 180 | 16.5 |
-| Wait for the load generator | 100% | 0.5 / 1.0 / 3.3 | 3 / 17 / 285 | 1.8 | 12 | 0 |
+| Wait for the load generator | 100% | 0.4 / 0.9 / 3.2 | 3 / 17 / 285 | 1.7 | 11 | 0 |
 | Handshake | 7% | 10.3 / 38 / 99 | 45 / 124 / 322 | 1.5 | 11 | 0 |
 | Lookup of a base | 11% | 4.3 / 16 / 49 | 18 / 61 / 166 | 1.1 | 3 | 0 |
 | Get | 88% | 4.3 / 17 / 44 | 36 / 80 / 174 | 9.3 | 28 | 4.0 |
@@ -38,8 +38,8 @@ The means are over all processes, so the slow machines weigh on them. Inside the
 | Storage | 8% | 23% | 6% | 13% | 48% | 18.8 |
 | Client | 9% | 16% | 0% | 18% | 54% | 14.8 |
 
-**The last ones were last because their machines were slower.** The four slowest client machines had lost 53 to 66% of their CPU time, and their ICMP round trips took 12 to 36 ms. The seven slowest
-storage machines had lost 47 to 65%, and took 13 to 97 ms per put against 2.7.
+**The last ones were last because their machines were slower.** Four client machines lost 53 to 66% of their CPU time; their ICMP round trips took 12 to 36 ms, and their typical mutation 62 to 166. Seven
+storage machines lost 47 to 65%, and took 13 to 97 ms per put against 2.7.
 
 **A round trip grows with a metadata machine's load**, although a quarter or more of its CPUs is idle: between those machines 3.0 ms at 20,000/s, 5.5 at 28,000/s, and 10 at the peak of 56,000/s.
 
