@@ -28,7 +28,7 @@ At 40,000/s two metadata servers gave up their groups for slowness, the other th
 | Put | 97% | 8.4 / 20 / 48 | 60 / 99 / 157 | 14.7 | 65 | 4.8 |
 | Commit | 98% | 13.9 / 25 / 57 | 34 / 66 / 174 | 18.6 | 23 | 7.7 |
 | A file's queue | 15% | 4.8 / 20 / 60 | 104 / 221 / 565 | 3.2 | 35 | 0 |
-| Lost attempts | 0.4% | 27 / 51 / 124 | 64 / 138 / 379 | 0.2 | 4 | 0 |
+| Lost attempts | 0.3% | 27 / 51 / 124 | 64 / 138 / 379 | 0.2 | 4 | 0 |
 
 The means are over all processes, so the slow machines weigh on them. Inside the leader, a commit took 10.8 ms and a lookup 7.4.
 
