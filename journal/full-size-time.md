@@ -51,3 +51,7 @@ The machines mostly wait, so the changes are to how they coordinate:
 - A get has no such choice, so it should avoid slow servers and new connections.
 - A commit and a lookup wait for the round before theirs. So overlap the rounds.
 - The queue's tail is a chain of puts and commits, so it shrinks with them.
+
+## Question for a smaller cluster
+
+Do the new elections, the batches of digests and the cheaper creations hold with thousands of clients on separate machines? 5 metadata, 24 storage and 13 client machines suffice for that.
