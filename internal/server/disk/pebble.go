@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // because each is recovered from another log. name labels messages, and fail receives background errors.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 optionalUsageFS{fs},
+		FS:                 optionalUsageFS{manifestOrderingFS{fs}},
 		Logger:             pebbleLogger{logger: logger, name: name},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
@@ -79,6 +80,21 @@ func (f optionalUsageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		err = errors.Join(err, vfs.ErrUnsupported)
 	}
 	return usage, err
+}
+
+// manifestOrderingFS makes a new manifest's directory entry durable before Pebble creates the marker that names it. Pebble syncs
+// the directory only after both, so a crash could keep the marker alone.
+type manifestOrderingFS struct{ vfs.FS }
+
+func (f manifestOrderingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f manifestOrderingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(f.PathBase(path), "."+manifestName) {
+		if err := SyncDirectory(f.FS, f.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return f.FS.Create(path, category)
 }
 
 // ManifestGuard keeps a full disk from crashing a Pebble database or hanging its shutdown. Pebble panics if a
