@@ -11,15 +11,22 @@ Rejected:
 - A copy on the servers. Each block is sealed for its file ID.
 - Recording the copy after the overwrite. A crash between the two would lose it. In this order a refused save can leave a spare version.
 
-**Second fix.** The first one overwrote without a copy above 1 GiB, without room, and for a damaged file, so that an overwrite stayed possible. At a full quota, SMB thus emptied the file, and could then refuse its larger new contents.
-Now the size has no limit, and a save whose copy fails is refused.
+**Second fix.** The first one overwrote without a copy above 1 GiB. Now the size has no limit.
 
-Rejected for those cases:
+**Undone.** 02aaafb5 also refused a save without room for the copy, or of a damaged file. That broke the released promise that overwriting always works, so these saves go on without a copy again.
+At a full quota, SMB can thus empty a file and then refuse its larger new contents, as every release has.
+
+These designs for keeping the old version were assessed by reading, and not built:
 - Replacing the inode. The old one counts against the quota for the grace period, so SMB's writes would fail and leave an empty file.
-- A copy outside the quota. Servers cannot tell it from any other file without a name, so a modified client would have no quota.
+- Truncating first, and uploading the copy from the client's memory. A crash loses it, a conditional `PUT` is no longer atomic, and the copy holds the freed quota for the grace period.
+- Contents that are created outside the quota. Their shard cannot see the inode, so a modified client could name them or hold them open, and nothing would evict them.
+- The likeliest fix: add the trash record first, and let the shard of the names grant the contents as many blocks as the original has. Each record then counts against the trash's limit, and can be evicted.
+  It needs a new exchange between shards, a state for an incomplete entry, and support for both in restore, rekey, fsck and the mirror.
+- For a damaged file, a copy with holes for the lost blocks. Its restore would return zeros as if they were the contents.
 
-**Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period. Without that room it fails, as a save through a temporary file does.
+**Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period.
 
-**Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestTrashCopyFailsWithoutQuota`, `TestTrashCopyOfDamagedFileFails` and
-`TestOverwriteWithoutQuotaForTrashCopyKeepsFile` failed before the second fix. The first of these replaces a test that required the overwrite without a copy.
-No test has a file above 1 GiB. On real processes, smbclient overwrote one of 1,100 MiB, which was then restored intact.
+**Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestOverwriteSucceedsAtFullQuota`, `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` and
+`TestTrashCopyDoesNotPreventOverwriteOfDamagedFile` replace the tests that required the refusal. No test has a file above 1 GiB. On real processes, smbclient overwrote one of 1,100 MiB, which was then restored intact.
+
+**Open.** `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` marks the missing copy as a known bug.

@@ -6,7 +6,6 @@ package vfs
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 
@@ -27,8 +26,8 @@ func (v *Volume) CopyToTrash(ctx context.Context, path string, expected fs.FileI
 }
 
 // CopyToTrash adds a copy of a regular file to the trash, as if the file had replaced it. It fails with content.ErrNameChanged
-// if the file has left its entry. It adds nothing if the volume accepts no copies. After any error, the caller must not overwrite
-// the file.
+// if the file has left its entry. It adds nothing if the volume accepts no copies or, because an overwrite must remain possible,
+// if the file is damaged or space or quota is lacking. After any error, the caller must not overwrite the file.
 func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {
 	if !info.Mode.IsRegular() {
 		return nil
@@ -38,7 +37,7 @@ func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name str
 	}
 	switch err := n.uploadTrashCopy(ctx, parent, name, info); {
 	case errors.Is(err, errcode.NoSpace), errcode.IsDamage(err):
-		return fmt.Errorf("the trash cannot keep the old contents, so they were not overwritten; remove or rename the file first: %w", err)
+		return nil
 	case errors.Is(err, errcode.Conflict), errors.Is(err, errcode.FileDeleted):
 		return content.ErrNameChanged
 	default:

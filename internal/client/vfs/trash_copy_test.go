@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -48,22 +49,28 @@ func TestTrashCopyIsOmittedBelowFeatureLevel4(t *testing.T) {
 	})
 }
 
-func TestTrashCopyFailsWithoutQuota(t *testing.T) {
+func TestTrashCopyDoesNotPreventOverwriteAtFullQuota(t *testing.T) {
 	runTrashTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
 		f.putFile("/brief", generateData(60*format.BlockSize))
 		_, err := session.CallCluster(t.Context(), f.client.Client, wire.SetQuota, &wire.Quota{Volume: uint64(f.openSessionVolume().ID), LimitBlocks: 100})
 		require.NoError(t, err)
 		time.Sleep(trashDelay)
-		require.ErrorIs(t, f.CopyToTrash(t.Context(), "/brief", requireStat(t, f.Volume, "/brief")), errcode.NoSpace)
-		require.Empty(t, f.listEntries())
+		original, edited := requireStat(t, f.Volume, "/brief"), strings.Repeat("y", 60*format.BlockSize)
+		require.NoError(t, f.CopyToTrash(t.Context(), "/brief", original))
+		require.NoError(t, f.WriteFileIfUnchanged(t.Context(), "/brief", []byte(edited), original))
+		requireContents(t, f.Volume, "/brief", edited)
+		entries := f.listEntries()
+		knownbug.ExpectFailure(t, "win8", func(t require.TestingT) { require.Len(t, entries, 1) })
 	})
 }
 
-func TestTrashCopyOfDamagedFileFails(t *testing.T) {
+func TestTrashCopyDoesNotPreventOverwriteOfDamagedFile(t *testing.T) {
 	runWithSmallCluster(t, func(t *testing.T, cluster *simcluster.Cluster, volume *vfs.Volume) {
 		require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte("lost"), 0o644))
 		loseAllBlocks(cluster)
 		volume = openSimulatedVolume(t, cluster, "uncached")
-		require.ErrorIs(t, volume.CopyToTrash(t.Context(), "/brief", requireStat(t, volume, "/brief")), errcode.DataMissing)
+		require.NoError(t, volume.CopyToTrash(t.Context(), "/brief", requireStat(t, volume, "/brief")))
+		require.NoError(t, volume.OverwriteFile(t.Context(), "/brief", []byte("new")))
+		requireContents(t, volume, "/brief", "new")
 	})
 }

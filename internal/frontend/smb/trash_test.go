@@ -9,7 +9,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/winfs"
-	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -35,17 +34,22 @@ func TestOverwriteKeepsOldContentsInTrash(t *testing.T) {
 	})
 }
 
-func TestOverwriteWithoutQuotaForTrashCopyKeepsFile(t *testing.T) {
+func TestOverwriteSucceedsAtFullQuota(t *testing.T) {
 	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		contents, administrator := strings.Repeat("x", 60*format.BlockSize), cluster.Dial("administrator", nil)
 		alice.writeFile("brief", contents)
 		volume, err := administrator.Client.OpenVolume(t.Context(), simcluster.VolumeName)
 		require.NoError(t, err)
-		_, err = session.CallCluster(t.Context(), administrator.Client, wire.SetQuota, &wire.Quota{Volume: uint64(volume.ID), LimitBlocks: 100})
-		require.NoError(t, err)
 		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
-		_, err = bob.Open(winfs.OpenRequest{Path: "brief", Access: readWrite, Disposition: winfs.OverwriteIf})
-		require.Equal(t, ntstatus.DiskFull, err)
-		require.Equal(t, contents, alice.readFile("brief"))
+		quota, err := session.CallCluster(t.Context(), administrator.Client, wire.GetQuota, &wire.Quota{Volume: uint64(volume.ID)})
+		require.NoError(t, err)
+		_, err = session.CallCluster(t.Context(), administrator.Client, wire.SetQuota, &wire.Quota{Volume: uint64(volume.ID), LimitBlocks: quota.UsedBlocks})
+		require.NoError(t, err)
+		file, err := bob.Open(winfs.OpenRequest{Path: "brief", Access: readWrite, Disposition: winfs.OverwriteIf})
+		require.NoError(t, err)
+		edited := strings.ToUpper(contents)
+		require.NoError(t, file.Write(0, []byte(edited)))
+		require.NoError(t, file.Close())
+		require.Equal(t, edited, alice.readFile("brief"))
 	})
 }
