@@ -131,7 +131,11 @@ func TestRenameOutlastsDisconnectedConditionalWriter(t *testing.T) {
 		contents, err := w.other.ReadFile(t.Context(), "/archive/report")
 		require.NoError(t, err)
 		w.cluster.Net.SetHostFaults("writer", simnet.Faults{})
-		t.Log("result of the write:", <-w.result)
+		if err := <-w.result; err == nil {
+			require.Equal(t, "edited", string(contents))
+		} else if !errors.Is(err, errcode.OutcomeUnknown) {
+			require.Equal(t, "signed", string(contents), "the write failed with %v", err)
+		}
 		requireContents(t, w.other, "/archive/report", string(contents))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -110,13 +111,16 @@ func TestLocksOnLargeDirectoryLeaveRoomForOtherLocks(t *testing.T) {
 			require.NoError(s, s.volume.WriteFile(s.Context(), fmt.Sprint("/tree/", index), nil, 0o644))
 		}
 		sharedLockInfo := strings.Replace(lockInfo, "exclusive", "shared", 1)
+		grantedCount := 0
 		for index := range directoryLockCount {
 			if status := <-s.startRequest("LOCK", "/tree", strings.NewReader(sharedLockInfo)); index < 8 || status != http.StatusInsufficientStorage {
 				require.Equal(s, http.StatusOK, status)
+				grantedCount++
 			}
 		}
 		for index := range fileLockCount {
 			s.requireStatus(http.StatusCreated, "LOCK", fmt.Sprint("/brief", index), sharedLockInfo)
 		}
+		knownbug.ExpectFailure(t, "con7", func(t require.TestingT) { require.Equal(t, directoryLockCount, grantedCount) })
 	})
 }

@@ -258,6 +258,11 @@ func TestHealthyReadsAreSpreadAndNotHedged(t *testing.T) {
 		for range 3 { // They open the connections.
 			require.NoError(t, c.getBlocks(t, 0))
 		}
+		initialGetCount := 0
+		for _, count := range c.getCounts(countGets) {
+			initialGetCount += count
+		}
+		require.LessOrEqual(t, initialGetCount, 3+2, "only the two other replicas may get a copy, which opens their connections")
 		c.withLock(func() { c.servers[0].getCount, c.servers[1].getCount, c.servers[2].getCount = 0, 0, 0 })
 		for range 300 {
 			require.NoError(t, c.getBlocks(t, 0))

@@ -40,6 +40,7 @@ func TestSelectSuccessor(t *testing.T) {
 		{"rank in group 0", func(l leader, a, _ candidate) { l.rank, l.isFirstGroup, a.healthyTicks = 3, true, 120 }, 1, "rank"},
 		{"rank after a short recovery", func(l leader, a, _ candidate) { l.rank, a.rank, a.healthyTicks = 2, 0, 59 }, 0, ""},
 		{"rank of a starved server", func(l leader, a, _ candidate) { l.rank, a.rank, a.tickDelay = 2, 0, slow }, 0, ""},
+		{"rank of a server at its limit", func(l leader, a, _ candidate) { l.rank, a.shardCount = 2, 3 }, 0, ""},
 		{"rank of a preferred server at its limit", func(l leader, a, _ candidate) { l.rank, a.rank, a.shardCount = 1, 0, 3 }, 1, "rank"},
 		{"rank refused", func(l leader, a, _ candidate) { l.rank, a.rank, l.refusesRebalancing = 3, 0, true }, 0, ""},
 		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "uneven shard counts"},
