@@ -108,18 +108,19 @@ func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volu
 	if !request.IsDiverged {
 		return nil
 	}
-	if request.NeedsSnapshot, err = m.sharesKeyring(ctx, volume, successor); err != nil || request.NeedsSnapshot {
-		return err
-	}
-	request.IsForked = true
 	stored, err := session.CallCluster(ctx, m.standby.Client, wire.GetVolume, &wire.GetVolumeRequest{Name: volume.Name, IncludeDeleted: true, AfterEpoch: ^uint32(0)})
 	if err != nil {
 		return err
 	}
 	if stored.HasLostNames {
-		m.options.Logger.Warn("the standby has lost the volume's names, so no backup can keep its unmirrored changes", "volume", volume.Name)
+		m.options.Logger.Warn("the standby has lost the volume's names, so nothing can keep its unmirrored changes", "volume", volume.Name)
+		request.IsForked = true // No snapshot of the empty volume is published.
 		return nil
 	}
+	if request.NeedsSnapshot, err = m.sharesKeyring(ctx, volume, successor); err != nil || request.NeedsSnapshot {
+		return err
+	}
+	request.IsForked = true
 	return m.backUpVolume(ctx, volume, own, min(request.Checkpoint, request.SnapshotFloor), epoch)
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
@@ -23,6 +24,7 @@ func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 		expected, m := readTree(t, volume), p.startMirror(p.east, p.west, mirror.Options{})
 		p.waitUntilMirrored(p.west)
 		p.killMirror(m)
+		require.NoError(t, volume.WriteFile(ctx, "/unmirrored", nil, 0o644))
 		require.NoError(t, administrator.CreateVolume(ctx, "unmirrored"))
 		pool := rpc.NewPool(p.east.Net.NewHost(p.newHost(), rpc.Peer{Role: rpc.RoleMeta, Name: p.east.Meta[0].Name}))
 		defer pool.Close()
@@ -33,11 +35,13 @@ func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 		}
 		_, err := p.openDefault(p.east).ReadFile(ctx, "/brief")
 		require.ErrorIs(t, err, errcode.DataMissing)
+		assert.ErrorIs(t, p.openDefault(p.east).CreateSnapshot(ctx, "nightly"), errcode.DataMissing)
 
 		p.promote(p.west)
 		time.Sleep(10 * time.Second) // The old primary is fenced.
 		_, err = mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: directory})
 		require.NoError(t, err)
 		require.Equal(t, expected, readTree(t, p.openDefault(p.east)))
+		require.Empty(t, listSnapshotNames(t, p.openDefault(p.east)), "a snapshot from after the loss would list as empty")
 	})
 }

@@ -152,12 +152,15 @@ func applyBeginSnapshot(tx *auditWriter, pending *wire.PendingSnapshot) (*wire.S
 	if info == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "pending snapshot has no info")
 	}
-	if _, err := loadStoredVolume(tx, pending.Volume, pending.IsMirror); err != nil {
+	volume, err := loadStoredVolume(tx, pending.Volume, pending.IsMirror)
+	if err != nil {
 		return nil, err // The schedules of a deleted volume must not become due.
 	}
 	postponeSchedule(tx, pending.Volume, info.IntervalSeconds)
 	switch {
 	case pending.IsMirror:
+	case volume.HasLostNames: // The snapshot would be empty, and outlast the mark in a failback.
+		return nil, errcode.New(errcode.DataMissing, "volume %q: %s", volume.Name, wire.LostNamesMessage)
 	case pending.Session == 0:
 		// The snapshots that accumulate before a confirmation would otherwise prevent the publication that expires them.
 		if tx.serviceTime != 0 && isAtSnapshotLimit(tx, pending.Volume) {
