@@ -32,7 +32,7 @@ Median rate over that of 2009b4a, on servers of 2009b4a. A cell has one value pe
 | That, and `epoll` reports a waiting request | 1.00 | 0.90 | 0.94, 0.92 | 0.66 | 0.80 |
 | The second row, and a poll of 60 µs | 0.93 | 0.88 | 0.89, 0.89 | 0.77 | 1.23 |
 | The second row, and a poll of 150 µs | | | 0.91 | 1.46 | 1.24 |
-| All, with `epoll` armed in every request and no timer | 1.08, 1.00 | 1.08, 1.12 | 0.98, 0.98 | 1.30, 1.19 | 1.44, 1.33 |
+| All, with `epoll` armed in every request and no timer (7c2ca902) | 1.08, 1.00 | 1.08, 1.12 | 0.98, 0.98 | 1.30, 1.19 | 1.44, 1.33 |
 | **All, with `epoll` armed once a handler blocks, and a timer that each request postpones** | 0.97 | 1.12 | 0.96 | 1.26 | 1.62 |
 
 The open files of `/proc` cut the trace from 14% of the request loop's CPU time to 6%, but the latency does not show it.
@@ -47,6 +47,22 @@ The last row had 1.02 and 0.96.
 
 - With `GOMAXPROCS=4`, 2009b4a had 2.6 context switches per read instead of 6.8. I looked for the four extra ones in the new code. With 16, both have 7, so they are wakeups of idle Go processors, which its blocked readers had probably occupied.
 - In consecutive runs `epoll` looked like a loss, because it adds context switches. They are not on the caller's path.
+
+## Result
+
+9961900e over 2009b4a, each on its own servers. The newer build also has other changes of the client and the servers. Other jobs now shared the four CPUs, at a load average of 100 to 170, so polls rarely succeeded.
+
+| Three runs | Interleaved, median rate | Interleaved, with the mount of 2b825fd1 | Alternating, on disk, `GOMAXPROCS=4` |
+| --- | --- | --- | --- |
+| Write and `fdatasync` | 1.22, 1.08, 1.03 | 0.84, 0.87, 0.84 | 1.15, 0.99, 1.09 |
+| Two truncates | 1.04, 1.16, 1.14 | 0.84, 0.84, 0.95 | 0.97, 0.97, 1.41 |
+| Uncached read | 1.20, 1.04, 1.07 | 0.96, 0.91, 1.02 | 0.86, 0.89, 1.09 |
+| Root's `stat` | 1.87, 0.86, 1.24 | 1.68, 1.17, 1.21 | 1.09, 0.93, 0.82 |
+| `stat` with `--allow-other` | 2.61 in one run | | 1.73, 1.38, 1.45 |
+| Create, write, close | 0.85, 1.06, 0.91 | 0.98, 0.97, 0.96 | |
+| Sequential read | | | 1.50, 1.35, 1.53 |
+
+So writes and truncates reach the old rate, and so does `stat` with `--allow-other`. Root's `stat` does only with an idle CPU, and lone reads not with 4 Go processors. SQLite was not measured.
 
 ## What limits the rest
 

@@ -33,7 +33,7 @@ up to ten times as frequent once the estimate is exceeded, and each wait ends af
 
 ## An attempt: buffer nothing on a volume with a quota
 
-One commit has it, and the next commit removes it. On real processes, a mount wrote 2 MB, one of these events followed, and it closed the file.
+27b311a8 has it, and the next commit removes it. On real processes, a mount wrote 2 MB, one of these events followed, and it closed the file.
 
 | Event | Today | With the attempt |
 | --- | --- | --- |
