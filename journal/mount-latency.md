@@ -64,6 +64,9 @@ The last row had 1.02 and 0.96.
 
 So writes and truncates reach the old rate, and so does `stat` with `--allow-other`. Root's `stat` does only with an idle CPU, and lone reads not with 4 Go processors. SQLite was not measured.
 
+**Cost.** Against its parent 0154aee5, with two mounts of each at a load average of 170, writes ran at 1.10 times the mean rate and creations at 1.04. But open, read and close from the cache ran at 0.92, and at 0.71 by
+the median: without an idle CPU, a wakeup on the same CPU beats a poll, and the backoff sees only timeouts. Parallel writes, reads and creations showed no difference in four alternating runs, which varied by up to 1.7 times.
+
 ## What limits the rest
 
 Root's `stat` needs its 11 requests. Where it shares one CPU with the mount, nothing polls, and it runs at 0.80 times the rate of 2009b4a.
