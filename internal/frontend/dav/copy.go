@@ -4,12 +4,14 @@ package dav
 // and lets those mutations go on meanwhile.
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"path"
 	"slices"
 
-	"github.com/blindfs/blindfs/internal/client/session"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/blindfs/blindfs/internal/client/vfs"
 )
 
@@ -63,7 +65,7 @@ func (e *exchange) listCopiedChildren(parent *copiedEntry) (entries []*copiedEnt
 // copyEntries captures entries concurrently, and creates them in order. With releasesSource, mutations of the source can follow the capture.
 func (e *exchange) copyEntries(entries []*copiedEntry, mayOverwrite, releasesSource bool) error {
 	defer func() {
-		_ = session.RunWithConcurrency(context.WithoutCancel(e.ctx), captureConcurrency, entries, func(_ context.Context, entry *copiedEntry) error {
+		_ = visitEntries(context.WithoutCancel(e.ctx), entries, func(entry *copiedEntry) error {
 			if entry.snapshot != nil {
 				_ = entry.snapshot.Close() // A pin that is not released ends with the session.
 			}
@@ -71,7 +73,7 @@ func (e *exchange) copyEntries(entries []*copiedEntry, mayOverwrite, releasesSou
 		})
 	}()
 	// A snapshot keeps the context of its capture, so that must be the request's.
-	err := session.RunWithConcurrency(e.ctx, captureConcurrency, entries, func(_ context.Context, entry *copiedEntry) error { return e.captureEntry(entry) })
+	err := visitEntries(e.ctx, entries, e.captureEntry)
 	if err == nil && releasesSource && e.volume.root == "" {
 		err = e.shareScopes(scope{e.path, true}, scope{e.copySource, true})
 	}
@@ -79,6 +81,16 @@ func (e *exchange) copyEntries(entries []*copiedEntry, mayOverwrite, releasesSou
 		err = e.createCopy(entries[index], mayOverwrite)
 	}
 	return err
+}
+
+// visitEntries calls visit concurrently for each of entries, until one call fails or ctx ends.
+func visitEntries(ctx context.Context, entries []*copiedEntry, visit func(*copiedEntry) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(captureConcurrency)
+	for index := 0; index < len(entries) && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return visit(entries[index]) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // captureEntry reads or pins all that createCopy needs from the source.
