@@ -19,3 +19,5 @@ The mark is part of the volume's record, so a failback replaces it together with
 **Cost.** One lookup of an absent key in each read of names. An unused volume of that shard is refused too. Below feature level 4 the leader only logs an error.
 
 **Test.** `TestForceRejoinEmptiesOnlyShardThatIsDeclaredLost`.
+
+`FuzzMemberRequests` then showed that one false report from a metadata server marked intact volumes. The cluster group now asks the shard before it marks any.

@@ -1,23 +1,53 @@
 package mirror_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/backup"
+	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/metaclient"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
+
+// loseOnlyShard empties the disks of the servers that hold shard 1, and declares it lost.
+func (p *pair) loseOnlyShard(c *simcluster.Cluster) {
+	ctx, administrator := p.t.Context(), p.dial(c)
+	time.Sleep(time.Minute) // The shard settles on three servers.
+	info, err := administrator.Meta().RefreshCluster(ctx)
+	require.NoError(p.t, err)
+	var lostNames []string
+	for _, index := range info.Groups[1].Servers {
+		lostNames = append(lostNames, info.MetaNames[index])
+	}
+	require.Len(p.t, lostNames, 3)
+	for _, node := range c.Meta {
+		if slices.Contains(lostNames, node.Name) {
+			node.Crash()
+			node.Disk = vfs.NewCrashableMem()
+			node.Start()
+		}
+	}
+	time.Sleep(10 * time.Second)
+	require.NoError(p.t, deployment.ForceRejoin(ctx, administrator.Pool(), func() {}, c.GetMetaAddresses(), lostNames, nil, 1))
+	time.Sleep(30 * time.Second)
+	require.NoError(p.t, backup.ConfirmMembers(ctx, p.dial(c), simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+}
 
 func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 	directory := t.TempDir()
-	runPair(t, 1, func(t *testing.T, p *pair) {
+	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
+	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+		options.Primary = east
+		p := &pair{t: t, east: east, west: simcluster.Start(t, options)}
 		ctx, volume, administrator := t.Context(), p.openDefault(p.east), p.dial(p.east)
 		time.Sleep(10 * time.Second) // The clusters reach their feature level.
 		require.NoError(t, volume.WriteFile(ctx, "/brief", []byte("draft"), 0o644))
@@ -26,13 +56,7 @@ func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 		p.killMirror(m)
 		require.NoError(t, volume.WriteFile(ctx, "/unmirrored", nil, 0o644))
 		require.NoError(t, administrator.CreateVolume(ctx, "unmirrored"))
-		pool := rpc.NewPool(p.east.Net.NewHost(p.newHost(), rpc.Peer{Role: rpc.RoleMeta, Name: p.east.Meta[0].Name}))
-		defer pool.Close()
-		for shard := range administrator.ShardCount() {
-			report := &wire.ShardRecovery{Shard: shard + 1, RecoveryNumber: 1, EmptyRecoveryNumber: 1}
-			_, err := metaclient.Call(ctx, metaclient.New(pool, p.east.GetMetaAddresses()), format.ClusterGroup, wire.ReportShardRecovery, report)
-			require.NoError(t, err)
-		}
+		p.loseOnlyShard(p.east)
 		_, err := p.openDefault(p.east).ReadFile(ctx, "/brief")
 		require.ErrorIs(t, err, errcode.DataMissing)
 		assert.ErrorIs(t, p.openDefault(p.east).CreateSnapshot(ctx, "nightly"), errcode.DataMissing)

@@ -125,6 +125,12 @@ func (s *service) handleReportShardRecovery(ctx context.Context, caller rpc.Peer
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
 			return nil, err
 		}
+		// The mark is permanent, so the shard's own log must confirm it.
+		if isLost, err := s.hasUnreportedLoss(ctx, recovery.Shard); err != nil {
+			return nil, err
+		} else if !isLost {
+			return nil, errcode.New(errcode.Conflict, "shard %d has no unreported loss", recovery.Shard)
+		}
 		recovery.InitialShardCount = s.config.ShardCount
 	}
 	err := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{ShardRecovery: recovery}).err
@@ -139,11 +145,15 @@ func (s *service) checkLossReported(ctx context.Context, shard uint32) error {
 	if !s.node.IsShardLost(shard) {
 		return nil
 	}
-	response, err := routing.Call(ctx, s.config.Router, shard, wire.QueryShard, &wire.ShardQuery{Shard: shard})
-	if err != nil || response.HasUnreportedLoss {
+	if isLost, err := s.hasUnreportedLoss(ctx, shard); err != nil || isLost {
 		return errcode.New(errcode.Unavailable, "shard %d was declared lost, and has not finished its recovery", shard)
 	}
 	return nil
+}
+
+func (s *service) hasUnreportedLoss(ctx context.Context, shard uint32) (bool, error) {
+	response, err := routing.Call(ctx, s.config.Router, shard, wire.QueryShard, &wire.ShardQuery{Shard: shard})
+	return response.GetHasUnreportedLoss(), err
 }
 
 // VolumeFacts is what a shard's repair compares its own records of a volume with.
