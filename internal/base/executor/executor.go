@@ -119,7 +119,6 @@ func (e *Executor) wakeAndUnlock() {
 
 func (e *Executor) run() {
 	defer close(e.stopped)
-	var yielder Yielder
 	for isLastTurn := false; !isLastTurn; {
 		isLastTurn = e.waitForWork()
 		e.now = time.Now()
@@ -139,7 +138,6 @@ func (e *Executor) run() {
 			}
 		}
 		e.runHooks(&e.flushes)
-		yielder.YieldIfDue(e.now)
 		if minInterval > 0 {
 			sleepPrecisely(minInterval - time.Since(e.now))
 		}

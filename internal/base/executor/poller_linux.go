@@ -21,6 +21,7 @@ type poller struct {
 	descriptor int
 	events     [maxEventsPerTurn]unix.EpollEvent
 	idle       idleWaiter
+	yielder    Yielder
 
 	// closeMutex keeps a late interruptWait from writing to a reused descriptor.
 	closeMutex          sync.RWMutex
@@ -63,6 +64,7 @@ func (p *poller) readEvents(timeout time.Duration) (count int, err error) {
 	if p.idle.recordWait() {
 		return p.idle.readEvents(p.events[:], timeout)
 	}
+	p.yielder.YieldIfDue()
 	milliseconds := -1
 	if timeout != noTimeout {
 		milliseconds = int((min(timeout, time.Hour) + time.Millisecond - 1) / time.Millisecond)
