@@ -31,4 +31,4 @@ has feature level 4, a batch is one group.
 | Until the backlog is gone | 16 s | 7 s |
 | Until `status` is healthy | 8.1 s | 2.7 s |
 
-`TestRestartComparesAllGroupsInOneRequestPerShard` counts the requests.
+On separate machines, the offered rate was back 4 s after the start (one run). `TestRestartComparesAllGroupsInOneRequestPerShard` counts the requests.
