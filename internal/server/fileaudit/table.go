@@ -242,24 +242,34 @@ func ApplyRecords(tx kv.Writer, request *wire.RecordFileAuditRequest, hasInode I
 		return err
 	}
 	for _, batch := range request.Batches {
-		w := NewWriter(tx, batch.Volume, batch.Device)
-		for _, sent := range batch.Records {
-			record, file := &wire.FileAuditRecord{File: sent.File, Action: sent.Action, TimeNs: sent.TimeNs}, format.FileID(sent.File)
-			if sent.Snapshot != 0 && hasInode(tx, batch.Volume, sent.Snapshot, file) {
-				record.Snapshot = sent.Snapshot
-			}
-			if record.Snapshot != 0 || tx.Get(encodeVolumeKey(prefixName, batch.Volume, sent.File)) != nil || hasInode(tx, batch.Volume, 0, file) {
-				w.AddRecord(record, time.Duration(request.ServiceTimeNs))
-			}
-		}
-		w.Flush()
+		addBatch(tx, batch, time.Duration(request.ServiceTimeNs), hasInode).Flush()
 	}
 	return nil
 }
 
-// PrefetchRecords reads what ApplyRecords will. reader is that of kv.Store.Prefetch.
+// PrefetchRecords reads what ApplyRecords will, except for an eviction, which must see its own changes to terminate.
+// reader is that of kv.Store.Prefetch.
 func PrefetchRecords(reader kv.Reader, request *wire.RecordFileAuditRequest, hasInode InodeFinder) {
-	_ = ApplyRecords(discardingWriter{reader}, request, hasInode)
+	if ValidateRequest(request) == nil {
+		for _, batch := range request.Batches {
+			addBatch(discardingWriter{reader}, batch, time.Duration(request.ServiceTimeNs), hasInode)
+		}
+	}
+}
+
+// addBatch returns a Writer that needs Flush.
+func addBatch(tx kv.Writer, batch *wire.FileAuditBatch, serviceTime time.Duration, hasInode InodeFinder) *Writer {
+	w := NewWriter(tx, batch.Volume, batch.Device)
+	for _, sent := range batch.Records {
+		record, file := &wire.FileAuditRecord{File: sent.File, Action: sent.Action, TimeNs: sent.TimeNs}, format.FileID(sent.File)
+		if sent.Snapshot != 0 && hasInode(tx, batch.Volume, sent.Snapshot, file) {
+			record.Snapshot = sent.Snapshot
+		}
+		if record.Snapshot != 0 || tx.Get(encodeVolumeKey(prefixName, batch.Volume, sent.File)) != nil || hasInode(tx, batch.Volume, 0, file) {
+			w.AddRecord(record, serviceTime)
+		}
+	}
+	return w
 }
 
 // discardingWriter is a kv.Writer without effect.

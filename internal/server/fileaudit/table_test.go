@@ -188,3 +188,31 @@ func FuzzCommands(f *testing.F) {
 		})
 	})
 }
+
+// scanCounter counts the scans of an eviction.
+type scanCounter struct {
+	kv.Reader
+	scanCount *int
+}
+
+func (c scanCounter) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	*c.scanCount++
+	c.Reader.Scan(start, end, visit)
+}
+
+// An eviction follows the parents of names, which can form a cycle. It ends only because it reads its own changes.
+func TestPrefetchEvictsNothing(t *testing.T) {
+	runInTransaction(t, func(tx kv.Writer) {
+		addRecords(tx, "reader", MaxDeviceRecords, 0, newReads(1, 1)...)
+		w := NewWriter(tx, testVolume, &wire.FileAuditDevice{Principal: "reader"})
+		w.device.RecordCount = MaxDeviceRecords
+		w.Flush()
+		request := &wire.RecordFileAuditRequest{Batches: []*wire.FileAuditBatch{{Volume: testVolume, Device: w.device, Records: newReads(2, 1)}}}
+		hasInode, scanCount := func(kv.Reader, uint64, uint64, format.FileID) bool { return true }, 0
+		PrefetchRecords(scanCounter{tx, &scanCount}, request, hasInode)
+		require.Zero(t, scanCount)
+		require.NoError(t, ApplyRecords(tx, request, hasInode))
+		device, _ := readMember(t, tx, "reader")
+		require.EqualValues(t, 1, device.EvictedCount)
+	})
+}
