@@ -16,6 +16,8 @@ Rejected:
 **Undone.** 02aaafb5 also refused a save without room for the copy, or of a damaged file. That broke the released promise that overwriting always works, so these saves go on without a copy again.
 At a full quota, SMB can thus empty a file and then refuse its larger new contents, as every release has.
 
+**Narrowed.** The copy took quota or space that the save needed ([quota1 and space1](quota1-trash-copy-takes-space-of-save.md)). It is now made only without a quota, and with ample space.
+
 These designs for keeping the old version were assessed by reading, and not built:
 - Replacing the inode. The old one counts against the quota for the grace period, so SMB's writes would fail and leave an empty file.
 - Truncating first, and uploading the copy from the client's memory. A crash loses it, a conditional `PUT` is no longer atomic, and the copy holds the freed quota for the grace period.
@@ -24,9 +26,9 @@ These designs for keeping the old version were assessed by reading, and not buil
   It needs a new exchange between shards, a state for an incomplete entry, and support for both in restore, rekey, fsck and the mirror.
 - For a damaged file, a copy with holes for the lost blocks. Its restore would return zeros as if they were the contents.
 
-**Cost.** Feature level 4. Each such save reads and uploads the old contents, which count against the quota for the grace period.
+**Cost.** Feature level 4. Each such save reads and uploads the old contents, which occupy space for the grace period.
 
 **Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestOverwriteSucceedsAtFullQuota`, `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` and
 `TestTrashCopyDoesNotPreventOverwriteOfDamagedFile` replace the tests that required the refusal. No test has a file above 1 GiB. On real processes, smbclient overwrote one of 1,100 MiB, which was then restored intact.
 
-**Open.** `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` marks the missing copy as a known bug.
+**Open.** A volume with a quota gets no copy, nor does a file above a sixteenth of the available space. `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` marks the missing copy as a known bug.

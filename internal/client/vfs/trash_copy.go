@@ -7,12 +7,24 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+)
+
+const (
+	// A copy may take 1/trashCopySpaceRatio of the cluster's available space beyond trashCopyReserveBlocks.
+	trashCopySpaceRatio    = 16
+	trashCopyReserveBlocks = 16 << 20 / format.BlockSize
+	// trashCopyQueryTimeout bounds the delay of a save by servers that it does not otherwise need.
+	trashCopyQueryTimeout = 5 * time.Second
 )
 
 // CopyToTrash is Inodes.CopyToTrash for the file that Stat returned as expected.
@@ -27,7 +39,8 @@ func (v *Volume) CopyToTrash(ctx context.Context, path string, expected fs.FileI
 
 // CopyToTrash adds a copy of a regular file to the trash, as if the file had replaced it. It fails with content.ErrNameChanged
 // if the file has left its entry. It adds nothing if the volume accepts no copies or, because an overwrite must remain possible,
-// if the file is damaged or space or quota is lacking. After any error, the caller must not overwrite the file.
+// if the file is damaged or hasSpaceForTrashCopy is false. After any error, the caller must not overwrite the file: a copy that
+// failed with NoSpace may have used up the space for the new contents.
 func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {
 	if !info.Mode.IsRegular() {
 		return nil
@@ -35,14 +48,33 @@ func (n *Inodes) CopyToTrash(ctx context.Context, parent format.FileID, name str
 	if isAccepted, err := n.tree.AcceptsTrashCopies(ctx); !isAccepted {
 		return err
 	}
+	if !n.hasSpaceForTrashCopy(ctx, info.StoredBlockCount) {
+		return ctx.Err()
+	}
 	switch err := n.uploadTrashCopy(ctx, parent, name, info); {
-	case errors.Is(err, errcode.NoSpace), errcode.IsDamage(err):
+	case errcode.IsDamage(err):
 		return nil
 	case errors.Is(err, errcode.Conflict), errors.Is(err, errcode.FileDeleted):
 		return content.ErrNameChanged
 	default:
 		return downgradeUnknownOutcome(err)
 	}
+}
+
+// hasSpaceForTrashCopy reports whether the cluster confirms that the volume has no quota, and that blockCount is a small part of
+// the available space. A copy, complete or not, occupies both for the grace period, and the size of the save may be unknown.
+func (n *Inodes) hasSpaceForTrashCopy(ctx context.Context, blockCount uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, trashCopyQueryTimeout)
+	defer cancel()
+	var freeQuotaBlocks uint64
+	var quotaQuery errgroup.Group
+	quotaQuery.Go(func() (err error) {
+		freeQuotaBlocks, err = n.tree.GetFreeQuotaBlocks(ctx)
+		return err
+	})
+	capacity, err := n.tree.GetClusterCapacity(ctx)
+	return quotaQuery.Wait() == nil && freeQuotaBlocks == math.MaxUint64 &&
+		err == nil && capacity.AvailableBlocks >= trashCopyReserveBlocks+blockCount*trashCopySpaceRatio
 }
 
 func (n *Inodes) uploadTrashCopy(ctx context.Context, parent format.FileID, name string, info namespace.Info) error {

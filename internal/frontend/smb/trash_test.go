@@ -11,11 +11,16 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestOverwriteKeepsOldContentsInTrash(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+	t.Parallel()
+	// A simulated disk has no size, and a trash copy needs known space.
+	options := simcluster.Options{ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 512 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		alice, bob := startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob")
 		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
 		alice.writeFile("brief", "old")
 		file, err := bob.Open(winfs.OpenRequest{Path: "brief", Access: readWrite, Disposition: winfs.OverwriteIf})
