@@ -14,7 +14,7 @@ import (
 func TestManifestIsDurableBeforeItsMarker(t *testing.T) {
 	memory, markerCount := vfs.NewCrashableMem(), 0
 	require.NoError(t, CreateDirectory(memory, "/db"))
-	fileSystem := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	var fileSystem vfs.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if _, number, isMarker := strings.Cut(op.Path, "."+manifestName); isMarker && op.Kind == errorfs.OpCreate {
 			markerCount++
 			_, err := memory.CrashClone(vfs.CrashCloneCfg{}).Stat("/db/" + manifestName + number)
@@ -22,6 +22,7 @@ func TestManifestIsDurableBeforeItsMarker(t *testing.T) {
 		}
 		return nil
 	}))
+	fileSystem = NewManifestGuard().WrapFS(fileSystem, func() bool { return false })
 	for range 2 {
 		database, err := OpenPebble("/db", NewPebbleOptions(fileSystem, slog.Default(), "test", func(err error) { t.Error(err) }))
 		require.NoError(t, err)

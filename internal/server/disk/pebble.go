@@ -27,7 +27,7 @@ const (
 // because each is recovered from another log. name labels messages, and fail receives background errors.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, name string, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 optionalUsageFS{manifestOrderingFS{fs}},
+		FS:                 optionalUsageFS{fs},
 		Logger:             pebbleLogger{logger: logger, name: name},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
@@ -105,9 +105,9 @@ type ManifestGuard struct{ blocked chan struct{} }
 func NewManifestGuard() ManifestGuard { return ManifestGuard{blocked: make(chan struct{}, 1)} }
 
 // WrapFS is NewSpaceRetryingFS for only the manifest and the marker that names it. It repeats a write that
-// lacked space, after a delay, if shouldRetry returns true.
+// lacked space, after a delay, if shouldRetry returns true. It includes manifestOrderingFS.
 func (g ManifestGuard) WrapFS(fs vfs.FS, shouldRetry func() bool) vfs.FS {
-	return &spaceRetryingFS{FS: fs, nameSubstring: manifestName, retrier: func() bool {
+	return &spaceRetryingFS{FS: manifestOrderingFS{fs}, nameSubstring: manifestName, retrier: func() bool {
 		if !shouldRetry() {
 			return false
 		}
