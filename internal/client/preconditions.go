@@ -16,8 +16,6 @@ type Preconditions struct {
 	History *content.WriteHistory
 	// ResolveName, if set, resolves the path by which the caller has found that file.
 	ResolveName content.NameResolver
-	// PathGuard, if set, is that of the same path.
-	PathGuard content.PathGuard
 	// ModeGuard, if set, is that of the same file.
 	ModeGuard content.ModeGuard
 	// RangeGuard, if set, is that of one write or append to the same file.
@@ -34,9 +32,6 @@ func (v *Volume) Require(added Preconditions) *Volume {
 		derived.updateGuard()
 	}
 	derived.Store = derived.RequireOfContents(added.History, added.ResolveName)
-	if added.PathGuard != nil {
-		derived.Store = derived.RequirePath(added.PathGuard)
-	}
 	if added.ModeGuard != nil {
 		derived.Store = derived.RequireMode(added.ModeGuard)
 	}

@@ -23,3 +23,7 @@ If the writer crashes during its commit, renames and removals on that path wait 
 
 **Tests.** `conditional_write_test.go`. `TestChangeOfPathDoesNotOvertakeConditionalCommit` and `TestRenameOutlastsDisconnectedConditionalWriter` failed before the second fix.
 The former replaces a test that required the rename to finish first and the write to fail. It accepts only the other legal order.
+
+**Undone, so the bug is open.** The freeze of names (0baa4661), with its tests, is reverted. In one run of `TestSeedsWithLastingFaults/2`, beside two slow links, a `put` was refused as frozen for 30 s, and two conditional
+writes of that file ended with "outcome unknown" after 60 s. The seed rarely replays that, and the cycle was not traced. Probably one writer holds the names and waits for the file's lease, whose holder's own freeze waits for the `put`.
+Such a stall is worse than a window of one request. A new attempt must order the freeze and the lease.

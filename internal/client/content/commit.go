@@ -22,6 +22,12 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 			return nil, err
 		}
 	}
+	// A rename makes no freeze. An unconditional write that it overtakes follows the file, like one to an open descriptor.
+	if t.condition.plaintextGeneration != 0 && t.checks.resolveName != nil {
+		if err := t.confirmName(ctx); err != nil {
+			return nil, err
+		}
+	}
 	request.Edge = t.buildEdgeChange(keys, d, request.Extents)
 	if len(t.mutations) > 0 {
 		request.RequiredGeneration = t.file.selectRequiredGeneration(request.RequiredGeneration, supersedesEarlierCommits(request))

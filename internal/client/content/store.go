@@ -59,7 +59,6 @@ type mutationChecks struct {
 	// The remaining fields can be nil.
 	history     *WriteHistory
 	resolveName NameResolver
-	pathGuard   PathGuard
 	modeGuard   ModeGuard
 	rangeGuard  RangeGuard
 	// isBuffered is set by MarkBuffered.

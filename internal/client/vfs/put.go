@@ -92,9 +92,7 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
 	if actual := target.info; err == nil && actual.ID == known.info.ID && actual.PlaintextGeneration == known.info.PlaintextGeneration {
-		guard := &pathGuard{volume: v, path: path, target: target}
-		defer guard.UnfreezePath()
-		err = clearSetIDOnWrite(ctx, v.requireName(path).Require(Checks{PathGuard: guard}), actual).CommitIfUnchanged(ctx, actual.ID, replacement, actual.PlaintextGeneration)
+		err = clearSetIDOnWrite(ctx, v.requireName(path), actual).CommitIfUnchanged(ctx, actual.ID, replacement, actual.PlaintextGeneration)
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has generation %d of file %v, expected %d of %v", actual.PlaintextGeneration, actual.ID, known.info.PlaintextGeneration, known.info.ID)
 	}

@@ -1877,8 +1877,7 @@ type NamespaceCommand struct {
 	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	// Set with each change from feature level 4 on: the file audit keeps every entry that a rename or removal takes from a file.
 	AuditsEveryEntry bool `protobuf:"varint,141,opt,name=audits_every_entry,json=auditsEveryEntry,proto3" json:"audits_every_entry,omitempty"`
-	// Set with each change from feature level 4 on: it updates Inode.renamed_parent and Inode.removal_index, and waits for
-	// freezes of names (see DeriveNameFreezeID).
+	// Set with each change from feature level 4 on: it updates Inode.renamed_parent and Inode.removal_index.
 	TracksNames bool `protobuf:"varint,150,opt,name=tracks_names,json=tracksNames,proto3" json:"tracks_names,omitempty"`
 	// The device to which the file audit attributes the change.
 	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`

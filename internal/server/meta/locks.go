@@ -78,12 +78,7 @@ const assumedRoundTripMicroseconds = 1_000_000
 // updateCommitReservation precedes the reply to a direct commit. After a freeze has refused it, new freezes wait for its
 // next copy, because overlapping ones would refuse every copy. A commit under a lease has combine's freezeDelay instead.
 func (s *shard) updateCommitReservation(key content.FileKey, sessionID uint64, commitErr error) {
-	s.updateFreezeReservation(key, sessionID, errors.Is(commitErr, content.ErrFileFrozen))
-}
-
-// updateFreezeReservation delays new freezes of key if one has refused a mutation of sessionID, and otherwise ends that delay.
-func (s *shard) updateFreezeReservation(key content.FileKey, sessionID uint64, isRefused bool) {
-	if isRefused {
+	if errors.Is(commitErr, content.ErrFileFrozen) {
 		s.commitReservations.TryReserve(key, sessionID, assumedRoundTripMicroseconds)
 	} else {
 		s.commitReservations.Release(key, sessionID)

@@ -55,7 +55,6 @@ import (
 	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
-	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/readlease"
 	"github.com/blindfs/blindfs/internal/server/meta/relay"
@@ -270,9 +269,6 @@ func (s *Server) registerServices() {
 		GracePeriod:    config.UnlinkGracePeriod,
 		ReadHistories:  s.readHistories,
 		GetLeaseKeeper: func(shard uint32) *readlease.Keeper { return s.getShard(shard).leases },
-		UpdateFreezeReservation: func(shard uint32, table content.FileKey, sessionID uint64, isRefused bool) {
-			s.getShard(shard).updateFreezeReservation(table, sessionID, isRefused)
-		},
 	})
 	s.registerHandlers()
 	s.registerFileAudit()

@@ -129,12 +129,6 @@ func applyUpdate(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 	return nil, nil
 }
 
-// HasFreeze reports whether any record on a file has a freeze.
-func HasFreeze(reader kv.Reader, key content.FileKey) bool {
-	table, err := GetTable(reader, key.Encode())
-	return err == nil && isFrozen(table)
-}
-
 func isFrozen(table *wire.LockTable) bool {
 	return slices.ContainsFunc(table.Records, (*wire.LockRecord).GetFreeze)
 }
