@@ -49,9 +49,10 @@ func (c *Client) isDirectFaster(serverRoundTrip time.Duration) bool {
 	if blockCount > smallTransferBlocks || time.Duration(blockCount)*extraCopiesDuration > serverRoundTrip {
 		return false
 	}
-	// A client that is much farther from the servers than they are from each other may have a slow link, and one
-	// whose gets of a block are slow a saturated one.
-	return c.isNearby() && c.pool.GetShortestRoundTrip() <= 2*serverRoundTrip && c.readLatencies[0].GetMean() < maxNearbyRoundTrip
+	// A client that is much farther from the servers than they are from each other may have a slow link. If its gets of a block
+	// wait in queues for longer than direct copies save, more packets would delay each of its steps further.
+	distance := c.pool.GetShortestRoundTrip()
+	return c.isNearby() && distance <= 2*serverRoundTrip && c.readLatencies[0].GetMean() <= distance+serverRoundTrip
 }
 
 func (c *Client) wasForwarderLate() bool {

@@ -197,8 +197,8 @@ func TestPutIsForwardedWhileGetsAreSlow(t *testing.T) {
 			after := c.getCounts(countForwards)
 			return after[0] + after[1] + after[2] - before[0] - before[1] - before[2]
 		}
-		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
-		require.Equal(t, 1, countForwardedPuts(7*time.Millisecond))
-		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond))
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond/2))
+		require.Equal(t, 1, countForwardedPuts(3*time.Millisecond))
+		require.Equal(t, 0, countForwardedPuts(3*time.Millisecond/2))
 	})
 }
