@@ -8,3 +8,6 @@ Found by a model testing the mirror.
   asks the shard about the stored copy and its operation. [The design](../repeated-writes.md).
 - **Cost:** a standby asks its shard once for each stored and each deleted fragment, deletes up to 2 s later, and erases superseded blocks in place. A primary does so only for the replay after a start.
 - **Tests:** `TestReplayedDeletionSparesRepeatedWrite`, `TestDeletionOfAnyAgeSparesPendingPut`, `TestRepeatedPutKeepsBytesAndPersistsOperation`.
+
+A model then found by reading that a large put which is merged with a pending repetition saw no change of the count of repeated puts, and so skipped the checkpoint. A put now compares with the count
+at the last completed checkpoint. `TestRepeatedPutIsVolatileUntilCheckpoint` checks that state; the race itself was not reproduced.

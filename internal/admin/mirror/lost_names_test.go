@@ -44,7 +44,7 @@ func (p *pair) loseOnlyShard(c *simcluster.Cluster) {
 
 func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 	directory := t.TempDir()
-	options := simcluster.Options{MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
+	options := simcluster.Options{Seed: 1, MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
 	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
 		options.Primary = east
 		p := &pair{t: t, east: east, west: simcluster.Start(t, options)}

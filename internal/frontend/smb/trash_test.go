@@ -40,7 +40,10 @@ func TestOverwriteKeepsOldContentsInTrash(t *testing.T) {
 }
 
 func TestOverwriteSucceedsAtFullQuota(t *testing.T) {
-	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+	t.Parallel()
+	options := simcluster.Options{ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 512 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		alice, bob := startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob")
 		contents, administrator := strings.Repeat("x", 60*format.BlockSize), cluster.Dial("administrator", nil)
 		alice.writeFile("brief", contents)
 		volume, err := administrator.Client.OpenVolume(t.Context(), simcluster.VolumeName)

@@ -134,12 +134,9 @@ func (s *Set) Checkpoint(group uint32) (err error) {
 	return err
 }
 
-// GetRepeatedPutCount sums that of the stores that hold group.
-func (s *Set) GetRepeatedPutCount(group uint32) (count uint64) {
-	for _, store := range s.getHolders(group) {
-		count += store.GetRepeatedPutCount()
-	}
-	return count
+// HasVolatileRepeatedPut reports whether any store that holds group has one.
+func (s *Set) HasVolatileRepeatedPut(group uint32) bool {
+	return slices.ContainsFunc(s.getHolders(group), (*fragment.Store).HasVolatileRepeatedPut)
 }
 
 // Scrub verifies every live block now, at full speed.

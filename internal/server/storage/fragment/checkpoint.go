@@ -28,7 +28,14 @@ import (
 
 // Checkpoint makes every earlier change durable. The store calls it every few seconds. It fails with
 // ENOSPC instead of waiting for space.
-func (s *Store) Checkpoint() error { return s.persistChanges(isAlwaysNeeded, false) }
+func (s *Store) Checkpoint() error {
+	repeatedPutCount := s.repeatedPutCount.Load()
+	err := s.persistChanges(isAlwaysNeeded, false)
+	if err == nil {
+		s.durableRepeatedPutCount.Store(repeatedPutCount)
+	}
+	return err
+}
 
 // persistChanges is like publishChanges, and also makes the published changes durable.
 func (s *Store) persistChanges(isNeeded func(*changes) bool, omitsSuperseded bool) error {

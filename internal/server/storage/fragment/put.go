@@ -200,8 +200,10 @@ func (s *Store) selectAbsentBlocks(h *recordHeader, hash keyHash) (*edit, error)
 	return e, nil
 }
 
-// GetRepeatedPutCount returns the number of puts that have passed live blocks to their operation. Only a checkpoint makes that durable.
-func (s *Store) GetRepeatedPutCount() uint64 { return s.repeatedPutCount.Load() }
+// HasVolatileRepeatedPut reports whether a put has passed live blocks to its operation since the last completed Checkpoint began.
+func (s *Store) HasVolatileRepeatedPut() bool {
+	return s.repeatedPutCount.Load() != s.durableRepeatedPutCount.Load()
+}
 
 // applyPut adds a durable put record to the index. The record's blocks replace any live copies, which
 // exist after concurrent puts or when a crash has undone the detection of damage. The skipped blocks

@@ -113,7 +113,8 @@ type Store struct {
 	gaps map[segmentlog.Position]gap
 	// compactedIndexBytes is the index size after its last manual compaction.
 	compactedIndexBytes atomic.Int64
-	repeatedPutCount    atomic.Uint64
+	// durableRepeatedPutCount is the repeatedPutCount at the start of a completed Checkpoint.
+	repeatedPutCount, durableRepeatedPutCount atomic.Uint64
 
 	mutex       priorityMutex
 	err         error
