@@ -219,6 +219,7 @@ func TestModifiedServerCannotAlterBlocksLengthsOrNames(t *testing.T) {
 		}
 		other, earlier := record("other"), record("file")
 		require.NoError(t, honest.WriteAt(ctx, file, newRandomBytes(2*format.BlockSize+150), 0))
+		time.Sleep(time.Second) // The third copy arrives. Without it the client reads single blocks, and the hooks expect all three.
 
 		for name, alter := range map[string]func(*wire.GetResponse){
 			"swapped": func(r *wire.GetResponse) {

@@ -74,6 +74,7 @@ func TestLongerRoundsAdmitMoreCreations(t *testing.T) {
 			}
 		}
 		sessionID := c.openSession()
+		time.Sleep(10 * time.Second) // The shard elects its first leader.
 		setRoundTrip(shortRoundTrip)
 		var clients errgroup.Group
 		var doneCount atomic.Int64
