@@ -51,8 +51,8 @@ A put is direct if all of these hold:
 - The client has at most 8 blocks in flight, and two more copies of them take less than the reported round trip at 1 Gbit/s. So one machine, and a client with many concurrent puts, still forward.
   My first version had no limit of 8, and copied 180 KiB at 3 ms, which takes 30 ms more at 100 Mbit/s.
 - Its own shortest round trip is below 10 ms, and at most twice the reported one.
-- Its gets of one block average below 10 ms. At the highest rate the client machines' round trips rose to 12 ms, against 3.5 between storage servers, and forwarding spares them a quarter of their packets.
-  This condition was not measured by itself.
+- Its gets of one block average at most its shortest round trip plus the reported one. The first rule allowed 10 ms. At 40,000/s, with 294 clients on each machine, that raised their round trips to storage from
+  3.3 to over 6 ms, and [the typical mutation was slower than with forwarding](full-size-time.md#after). With this rule those clients mostly forward, at 14.3 to 14.9 packets per mutation. The runs on one machine above had the first rule.
 
 ## Costs
 
