@@ -103,11 +103,11 @@ One run each of the new build, on 78 storage servers except for the first row. T
 
 | Case | Result | 1509c7b3, in its earlier run |
 | --- | --- | --- |
-| A leader is killed at 40,000/s, and starts 10 s later | Elections take 0.6 and 0.7 s. Both shards then move at once to the leader of group 0, which has three and cannot keep up. **The backlog reaches 7.5 s.** | 3.7 s |
+| A leader is killed at 40,000/s, and starts 10 s later | Elections take 0.7 and 0.8 s. Both shards then move at once to the leader of group 0, which has three and cannot keep up. **The backlog reaches 7.5 s.** | 3.7 s |
 | The same at 28,000/s | 1.0 s; 1.2 s in the last process | |
 | Closed loop | 68,800/s, against 66,000 for 1509c7b3 just before | 68,000/s |
 | 6,000 clients connect beside 20,000/s | The p99 goes from 40 ms to 195, for 3 s. Later seconds, as those clients end, have up to 350. | 8 s |
-| 192 streams write 1.8 GB/s beside 28,000/s | The p99 is 198 ms; other runs at that rate begin with 55 to 70. One process falls 7.7 s behind. | 2 to 6 s |
+| 192 streams write 1.8 GB/s beside 28,000/s | The p99 is 198 ms; other runs at that rate begin with 55 to 100. One process falls 7.7 s behind. | 2 to 6 s |
 | 2,400 clients create files in one volume beside 28,000/s | **4,650 creations/s.** The others' p99 is 135 ms. | 5,600/s; 24 s behind |
 | All servers lose power at 28,000/s, for about 10 s | The offered rate returns 10 s after their start. | 15 to 20 s |
 | `chaos load --extended` with 256 clients, in that run | No call fails, and `chaos check --max-delay 60s` passes with `fsck`. The longest call takes 46 s. | 137 calls fail |
@@ -123,7 +123,7 @@ A hung leader and the recovery from an offered 120,000/s were not repeated.
 | A commit and a lookup in 1.2 round trips | 15.0 and 9.2 ms, at a median round trip of 7.6 and a mean of 9.8 | [The quorum's syncs, and an unexplained wait for the applier](round-pacing.md) |
 | 2.3 steps | 3.06 | [Chaining](chained-commits.md) lowers the count, but not the time. The rest needs [a format with patches](operation-paths.md). |
 | 100,000/s | 68,800/s | At the peak the round trip between metadata machines is 15 ms, with a third of their CPUs idle. Over nine tenths of their packets are not Raft's. No change lowered those, and more metadata servers were not tried. |
-| 15,000 creations/s | 4,650/s | A creation waits 470 ms for its name. [The applier is cheaper](creation-cost.md), and the admission's bound is the suspect; raising its target from 5 to 15 ms did not help. |
+| 15,000 creations/s | 4,650/s | A creation waits 470 ms for its name. [The applier is cheaper](creation-cost.md), and the admission's bound is the suspect. This run had a target of 15 ms, and the smaller cluster 5. |
 | 1.5 s after a leader's kill | Met at 28,000/s | Four such machines do not carry 40,000/s, and [two shards can choose the same successor](election-order.md#open). |
 | 16,000/s at a p99 of 20 ms on one machine | No rate above 8,000/s is shown | [The collector of `bench`, and the shared disk](monitor-thread.md#the-slowest-1-at-16000s) |
 | The mount's lone calls | Met for writes and truncates | [Reads and root's `stat` need an idle CPU](mount-latency.md#result). |
