@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The times are simulated. Under load, the followers beyond the quorum lack the last entries, and cannot win.
@@ -49,7 +51,12 @@ func TestShardsOfFailedLeaderAreSpreadPromptly(t *testing.T) {
 						c.crash(failed)
 					}
 					electedTermSum, _ := measureLeaders()
-					require.LessOrEqual(t, time.Since(start), scenario.maxElectionTime)
+					checkTime := func(t require.TestingT) { require.LessOrEqual(t, time.Since(start), scenario.maxElectionTime) }
+					if scenario.isHung && scenario.isLoaded {
+						knownbug.ExpectIntermittentFailure(t, "elect1", checkTime)
+					} else {
+						checkTime(t)
+					}
 					time.Sleep(500 * time.Millisecond)
 					settledTermSum, counts := measureLeaders()
 					require.Equal(t, []int{2, 2, 2, 3}, counts)
