@@ -126,6 +126,6 @@ A hung leader and the recovery from an offered 120,000/s were not repeated.
 | 15,000 creations/s | 4,650/s | A creation waits 470 ms for its name. [The applier is cheaper](creation-cost.md), and the admission's bound is the suspect. This run had a target of 15 ms, and the smaller cluster 5. |
 | 1.5 s after a leader's kill | Met at 28,000/s | Four such machines do not carry 40,000/s, and [two shards can choose the same successor](election-order.md#open). |
 | 16,000/s at a p99 of 20 ms on one machine | No rate above 8,000/s is shown | [The collector of `bench`, and the shared disk](monitor-thread.md#the-slowest-1-at-16000s) |
-| The mount's lone calls | Met for writes and truncates | [Reads and root's `stat` need an idle CPU](mount-latency.md#result). |
+| The mount's lone calls | Shown only for `stat` with `--allow-other` | [The gains elsewhere are within the noise](mount-latency.md#on-a-machine-of-its-own). |
 
 **My wrong guess** was to accept direct puts from a comparison within one run. Each client machine ran both kinds, so both shared the cost of the additional packets, and only one had the gain.

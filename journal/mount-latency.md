@@ -71,3 +71,15 @@ the median: without an idle CPU, a wakeup on the same CPU beats a poll, and the 
 
 Root's `stat` needs its 11 requests. Where it shares one CPU with the mount, nothing polls, and it runs at 0.80 times the rate of 2009b4a.
 A lone read or write is two or three round trips, in which each reply passes from a connection's goroutine to the caller's. A fifth of the mount's CPU time is Go's scheduler, and an eighth its monitor thread.
+
+## On a machine of its own
+
+Three alternating runs on 32 vCPUs that ran nothing else, but waited 5 to 21 s per run for their host. Only the first row's ranges are apart, so **these runs do not confirm the other gains**.
+
+| Per second | 2009b4a | 9c8edfc0 | Ratio of medians |
+| --- | --- | --- | --- |
+| `stat` with `--allow-other` | 1,201 / 1,005 / 1,427 | 2,501 / 2,948 / 1,655 | 2.08 |
+| Root's `stat` | 1,992 / 2,317 / 2,437 | 2,080 / 2,202 / 2,607 | 0.95 |
+| Uncached read | 752 / 739 / 864 | 707 / 910 / 706 | 0.94 |
+| Write and `fdatasync` | 223 / 209 / 251 | 222 / 239 / 212 | 1.00 |
+| Truncates | 109 / 135 / 130 | 89 / 123 / 108 | 0.83 |
