@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -438,10 +437,7 @@ func (f *fixture) startBlockedCall(pager *mountProcess, value byte, call func([]
 	var caller sync.WaitGroup
 	var byteCount int
 	var callErr error
-	// The mount's own change of attributes can wait for the call's inode lock, and the test's next write behind that change.
-	deadlockTimer := time.AfterFunc(time.Minute, func() { _ = pager.command.Process.Signal(unix.SIGCONT) })
 	finish = func() (int, error) {
-		deadlockTimer.Stop()
 		require.NoError(f, pager.command.Process.Signal(unix.SIGCONT))
 		caller.Wait()
 		return byteCount, callErr

@@ -17,9 +17,10 @@ import (
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
+// The test is not parallel, because the child processes of other tests would close its descriptors. That waits for the
+// stopped mount and, on older kernels, for the inode's exclusive lock.
 func TestUntracedWriteDoesNotMixWithOverwrite(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
 	skipUnlessRingIsAvailable(t)
 	cluster := startCluster(t)
 	pager := startMount(t, cluster)
@@ -84,10 +85,17 @@ func testRacingOverwritesAreSerial(f *fixture, write positionalCall) {
 	require.Positive(f, wholeCount)
 }
 
+// openUnwrittenFileTwice returns two descriptors on mount A of a file of size bytes that mount B has written. A write through A
+// would count as a call in progress until its asynchronous RELEASE. A blocked call that overlaps it would then start a barrier,
+// and every later write would wait for the blocked call, as on ext4.
+func (f *fixture) openUnwrittenFileTwice(size int) (first, second *os.File) {
+	f.writeFile(f.onB("file"), repeatByte('.', size))
+	return f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+}
+
 func testOverwriteEndsBlockedCall(f *fixture, pager *mountProcess, write positionalCall) {
 	size := getSplitCallSize()
-	f.writeFile(f.onA("file"), repeatByte('.', size))
-	blocked, other := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+	blocked, other := f.openUnwrittenFileTwice(size)
 	_, finish := f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) { return write(int(blocked.Fd()), buffer, 0) })
 	waitUntil(f.T, "the first part is committed", func() bool { return readFile(f.T, f.onB("file"))[0] == 'a' })
 	var overwriter errgroup.Group
@@ -107,8 +115,7 @@ func testOverwriteEndsBlockedCall(f *fixture, pager *mountProcess, write positio
 
 // startSmallBufferCall blocks a call after its first request, which has 256 bytes, like that of a small write. other is a second descriptor.
 func (f *fixture) startSmallBufferCall(pager *mountProcess, size int) (other *os.File, finish func() (int, error)) {
-	f.writeFile(f.onA("file"), repeatByte('.', size))
-	blocked, other := f.openFile(f.onA("file"), os.O_WRONLY), f.openFile(f.onA("file"), os.O_WRONLY)
+	blocked, other := f.openUnwrittenFileTwice(size)
 	_, finish = f.startBlockedCall(pager, 'a', func(buffer []byte) (int, error) {
 		return unix.Pwritev(int(blocked.Fd()), append(slices.Repeat([][]byte{buffer[:1]}, size-1), buffer[len(buffer)-1:]), 0)
 	})
