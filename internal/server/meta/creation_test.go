@@ -107,3 +107,28 @@ func TestPrefetchedCreationsReadNothingFromDisk(t *testing.T) {
 	}
 	require.Zero(t, countMisses(), "under a snapshot")
 }
+
+func TestPrefetchedHoldsReadNothingFromDisk(t *testing.T) {
+	store := openTestDatabase(t, 64<<20).Store(1)
+	load := newCreationLoad(store, 100)
+	countMisses := func(token uint64) uint64 {
+		request := &wire.UpdateHoldsRequest{Volume: testVolume, Session: 1}
+		for _, path := range load.paths {
+			request.Holds = append(request.Holds, &wire.UpdateHoldsRequest_Hold{File: path[1].Child, Token: token})
+		}
+		commands := [][]byte{append([]byte{byte(firstNamespaceKind)}, wire.MustMarshal(&wire.NamespaceCommand{Command: &wire.NamespaceCommand_UpdateHolds{UpdateHolds: request}})...)}
+		load.startPrefetch(commands)()
+		previousCount := store.GetMissCount()
+		load.applyEntry(commands)
+		return store.GetMissCount() - previousCount
+	}
+	countMisses(1) // It reads the session's records.
+	require.Zero(t, countMisses(2))
+	holdCount := 0
+	require.NoError(t, store.View(func(reader kv.Reader) error {
+		prefix := namespace.GetHoldPrefix(1, testVolume)
+		reader.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, _ []byte) bool { holdCount++; return true })
+		return nil
+	}))
+	require.Equal(t, 200, holdCount)
+}

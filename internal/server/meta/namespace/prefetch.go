@@ -9,14 +9,33 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
-// Prefetch reads the keys of a change that are rarely cached: its slot, and the entries and inodes that it writes. reader is that of
-// kv.Store.Prefetch, so it does not rely on two reads to be consistent. It accepts arbitrary bytes.
+// Prefetch reads the keys of a command that are rarely cached. reader is that of kv.Store.Prefetch, so it does not rely on two reads
+// to be consistent. It accepts arbitrary bytes.
 func Prefetch(reader kv.Reader, encoded []byte) {
 	var command wire.NamespaceCommand
-	if !decodeCommand(&command, encoded) || validateChange(command.GetChange()) != nil {
-		return
+	switch {
+	case !decodeCommand(&command, encoded):
+	case validateChange(command.GetChange()) == nil:
+		prefetchChange(reader, command.GetChange())
+	case validateHolds(command.GetUpdateHolds()) == nil:
+		prefetchHolds(reader, command.GetUpdateHolds())
 	}
-	request := command.GetChange()
+}
+
+// prefetchHolds reads each hold and its inode.
+func prefetchHolds(reader kv.Reader, request *wire.UpdateHoldsRequest) {
+	tree := treeReader{reader, format.VolumeID(request.Volume)}
+	fence := content.LoadVolumeFence(reader, tree.volume)
+	for _, update := range request.Holds {
+		inodeKey := tree.encodeKey(prefixInode, format.FileID(update.File))
+		fence.NeedsVersion(reader, inodeKey)
+		reader.Get(inodeKey)
+		reader.Get(hold{request.Session, address{tree.volume, format.FileID(update.File)}, update.Token}.encodeKey())
+	}
+}
+
+// prefetchChange reads the change's slot, and the entries and inodes that it writes.
+func prefetchChange(reader kv.Reader, request *wire.ChangeNamespaceRequest) {
 	session.GetOutcome(reader, request.Operation)
 	tree := treeReader{reader, format.VolumeID(request.Volume)}
 	fence := content.LoadVolumeFence(reader, tree.volume)
