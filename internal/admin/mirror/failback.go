@@ -35,9 +35,11 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 	if err := cmp.Or(err, successorsErr, changedErr); err != nil {
 		return err
 	}
+	// A planned promotion has lost nothing. After a detach, it may have been from another cluster.
+	isPlanned := primary.IsPlanned && primary.PeerId != 0
 	return session.RunWithConcurrency(ctx, backupConcurrency, volumes, func(ctx context.Context, volume *wire.MirroredVolume) error {
 		successor := successors[volume.Id]
-		if chain.IsGroupName(volume.Name) || successor == nil && primary.IsPlanned {
+		if chain.IsGroupName(volume.Name) || successor == nil && isPlanned {
 			return nil
 		}
 		checkpoint, isBase, err := m.chooseCheckpoint(ctx, volume, successor)
@@ -48,8 +50,7 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 		request := &wire.SiteCommand_Volume{
 			Id: volume.Id, Checkpoint: checkpoint, SnapshotFloor: successor.GetCheckpoint().GetId(), IsDiverged: !isIndexed || changed[volume.Id] >= checkpoint,
 		}
-		// A planned promotion has lost nothing.
-		if !primary.IsPlanned {
+		if !isPlanned {
 			if err := m.planKeeping(ctx, request, volume, successor, primary.Epoch); err != nil {
 				return fmt.Errorf("keep the unmirrored changes of volume %q: %w", volume.Name, err)
 			}

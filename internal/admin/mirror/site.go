@@ -120,13 +120,20 @@ func describePeer(ctx context.Context, c *client.Client, site *wire.Site) (*wire
 var errRivals error = errcode.New(errcode.InvalidArgument, "both clusters were promoted, so both are fenced; run 'blindfs mirror promote --fenced' in the one with the newer changes, and fail back")
 
 // checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
+// It changes a cluster only if that has the other as its peer, and if primary has no third one.
 func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*wire.Site, error) {
-	isPaired := standby.PeerId == primary.ClusterId
+	isPaired, peerErr := standby.PeerId == primary.ClusterId, primary.CheckStandby(standby.ClusterId)
 	switch {
 	case primary.ClusterId == standby.ClusterId:
 		return nil, errcode.New(errcode.InvalidArgument, "both configurations are of the same cluster")
 	case primary.Role == wire.Site_STANDBY || primary.Role == wire.Site_PROMOTING:
 		return nil, errcode.New(errcode.InvalidArgument, "the cluster to mirror is a standby, expected the primary's configuration")
+	case peerErr != nil && primary.Role == wire.Site_FENCED && !primary.IsPlanned:
+		return nil, ErrPromoted
+	case peerErr != nil:
+		return nil, peerErr
+	case isPaired && primary.PeerId == 0 && standby.Epoch > primary.Epoch:
+		return nil, errcode.New(errcode.InvalidArgument, "the standby was detached and then promoted, expected an empty cluster; create one with --standby-of")
 	case isPaired && primary.IsRivalOf(standby):
 		_, primaryErr := fenceSite(ctx, m.primary, primary.GetFencingEpoch(standby))
 		_, standbyErr := fenceSite(ctx, m.standby, standby.GetFencingEpoch(primary))
@@ -183,6 +190,11 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	}
 	peer.TakesOver = takesOver
 	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_Follow{Follow: peer}})
+	// A refused standby is not attached. But if force-rejoin has lost the pairing, the standby's promotion must fence the primary.
+	hasLostPairing := standby.Role == wire.Site_STANDBY && standby.PairedPeerRecoveryNumber != primary.RecoveryNumber
+	if isPermanent(err) && primary.PeerId == 0 && !hasLostPairing {
+		err = errors.Join(err, Detach(ctx, m.primary))
+	}
 	if err != nil {
 		return fmt.Errorf("standby: %w", err)
 	}

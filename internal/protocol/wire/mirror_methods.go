@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/blindfs/blindfs/internal/protocol/rpc"
+import (
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+)
 
 // MaxTreeRecords is the number of keys that one ExportRecords or ImportRecords can have.
 const MaxTreeRecords = 128
@@ -44,6 +47,14 @@ func (s *Site) GetNextEpoch() uint32 {
 		return s.Epoch + 2
 	}
 	return s.Epoch + 1
+}
+
+// CheckStandby fails if a primary has a standby other than the cluster with clusterID.
+func (s *Site) CheckStandby(clusterID uint64) error {
+	if s.PeerId != 0 && s.PeerId != clusterID {
+		return errcode.New(errcode.Exists, "the primary has another standby, at %v; if that is gone for good, run 'blindfs mirror detach'", s.PeerAddresses)
+	}
+	return nil
 }
 
 // IsRivalOf reports whether one of two paired clusters is a primary in the epoch that the other has skipped. Their epochs then

@@ -172,8 +172,11 @@ func attachStandby(site *wire.Site, standby *wire.SiteCommand_Peer) error {
 	if site.Role != wire.Site_PRIMARY && (site.Role != wire.Site_FENCED || !site.IsPlanned) {
 		return newRoleConflict(site)
 	}
-	if site.PeerId != 0 && site.PeerId != standby.Id {
-		return errcode.New(errcode.Exists, "the primary has another standby, at %v; if that is gone for good, run 'blindfs mirror detach'", site.PeerAddresses)
+	if err := site.CheckStandby(standby.Id); err != nil {
+		return err
+	}
+	if site.PeerId == 0 && site.FeatureLevel >= format.FeatureLevel4 {
+		site.IsPlanned = false // It was about an earlier peer.
 	}
 	site.PeerId, site.PeerAddresses, site.PeerHeldVolumes = standby.Id, standby.Addresses, standby.HeldVolumes
 	return nil

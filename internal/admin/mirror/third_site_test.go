@@ -1,0 +1,94 @@
+package mirror_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// replaceStandby detaches the standby of primary, and mirrors to a new cluster, which it returns.
+func (p *pair) replaceStandby(primary *simcluster.Cluster) *simcluster.Cluster {
+	replacement := simcluster.Start(p.t, simcluster.Options{Primary: p.east, NamePrefix: "north-"})
+	require.NoError(p.t, mirror.Detach(p.t.Context(), p.dialOperator(primary)))
+	p.mirrorOnce(primary, replacement)
+	return replacement
+}
+
+// promoteWithUnmirroredChanges crashes east after it has changed the default volume and created another, and promotes west.
+func (p *pair) promoteWithUnmirroredChanges() (unmirrored map[string]string) {
+	p.mirrorOnce(p.east, p.west)
+	volume := p.openDefault(p.east)
+	require.NoError(p.t, volume.WriteFile(p.t.Context(), "/unmirrored", []byte("acknowledged"), 0o644))
+	require.NoError(p.t, p.dial(p.east).CreateVolume(p.t.Context(), "matter"))
+	unmirrored = readTree(p.t, volume)
+	p.east.CrashAll()
+	p.promote(p.west)
+	return unmirrored
+}
+
+func TestFailbackKeepsChangesAfterSwitchWithAnotherStandby(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		expected := p.promoteWithUnmirroredChanges()
+		north := p.replaceStandby(p.west)
+		p.switchSites(p.west, north)
+		p.switchSites(north, p.west)
+		require.NoError(t, mirror.Detach(t.Context(), p.dialOperator(p.west)))
+		startAll(p.east)
+		time.Sleep(10 * time.Second)
+
+		options := mirror.Options{BackupDirectory: t.TempDir()}
+		require.NoError(t, p.trySwitch(p.west, p.east, options))
+		require.Equal(t, expected, readSnapshot(t, p.openDefault(p.east), "unmirrored-3"))
+		backups, err := os.ReadDir(options.BackupDirectory)
+		require.NoError(t, err)
+		require.Len(t, backups, 1)
+	})
+}
+
+func TestRefusedFailbackChangesNothing(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		p.promoteWithUnmirroredChanges()
+		p.replaceStandby(p.west)
+		startAll(p.east)
+		time.Sleep(10 * time.Second)
+
+		err := mirror.Run(t.Context(), p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()})
+		require.ErrorContains(t, err, "the primary has another standby")
+		require.NoError(t, mirror.PromoteFenced(t.Context(), p.dialOperator(p.east)))
+		require.Empty(t, listSnapshotNames(t, p.openDefault(p.east)))
+	})
+}
+
+func TestDetachedStandbyDoesNotFencePrimary(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		runMirror := func() error { return mirror.Run(ctx, p.dialOperator(p.east), p.dialOperator(p.west), mirror.Options{}) }
+		p.mirrorOnce(p.east, p.west)
+		require.NoError(t, mirror.Detach(ctx, p.dialOperator(p.east)))
+		p.promote(p.west)
+		require.ErrorContains(t, runMirror(), "the standby was detached and then promoted")
+		p.replaceStandby(p.east)
+		require.ErrorIs(t, runMirror(), errcode.Exists)
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/brief", []byte("current"), 0o644))
+	})
+}
+
+func TestRefusedMirrorLeavesPrimaryDetached(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		p.mirrorOnce(p.east, p.west)
+		p.west.Meta[0].Crash()
+		p.forceRejoin(p.west, p.west.Meta[0])
+		require.NoError(t, mirror.Detach(ctx, p.dialOperator(p.east)))
+		require.ErrorContains(t, mirror.Run(ctx, p.dialOperator(p.east), p.dialOperator(p.west), mirror.Options{}), "force-rejoin")
+		site, err := mirror.GetSite(ctx, p.dialOperator(p.east))
+		require.NoError(t, err)
+		require.Zero(t, site.PeerId)
+	})
+}
