@@ -41,6 +41,10 @@ after its commit, and 6 to 8 under overload. The target is now 15 ms, against a 
 The five slowest seconds were consecutive. A write-back was due then, and one metadata machine lost 15 to 33% of its CPU time to its host; the data cannot separate the two.
 With 15 ms, scale2 passed twice here, with medians of 65 and 31 ms and p95s of 173 and 150.
 
+On 3 metadata, 12 storage and 6 client machines, 1,800 clients then created **10,800 files/s** beside 9,000 mutations/s, in one run. A log of the gate showed a limit of 150 to 830, far above its floor, and a median delay of
+14 to 22 ms. With a floor of 512 the delay was 25 to 60 ms. So the bound follows its target there, and the metadata machines' CPUs, of which 29% were idle, limit the rate: a quarter of the leader's time went into prefetches of absent keys.
+`mixed` had a p99 of 463 ms in that run, in which one metadata machine lost 45% of its CPU time to its host, and 132 ms in another. The full size was not repeated.
+
 A floor of as many changes as the applier needs 15 ms for would also hold through stalls of other causes. It was not built, because on a saturated machine even a floor of 128 [did not protect the reads](admission.md#logs).
 
 ## Eviction from the file audit

@@ -74,6 +74,7 @@ cache, and one operation in flight. The exit code is 7 if any answer was wrong.`
 				}
 			}
 			configureGarbageCollector(benchMemoryLimit)
+			adviseHugeHeap()
 			configureLoadGenerator(file.MetaAddresses)
 			result, err := bench.Run(command.Context(), options)
 			if result == nil {

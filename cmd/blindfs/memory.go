@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 )
@@ -16,6 +17,9 @@ const (
 // defaultCacheBytes is what a server of either role takes without cache_bytes.
 const defaultCacheBytes = 512 << 20
 
+// maxHugeHeapSize bounds the runtime's tables for a heap that is still unused, which take 1 MiB per GiB.
+const maxHugeHeapSize = min(16<<30, math.MaxInt/4)
+
 // configureGarbageCollector trades memory for CPU time up to memoryLimit. The environment variables
 // GOGC and GOMEMLIMIT take precedence.
 func configureGarbageCollector(memoryLimit int64) {
@@ -26,6 +30,11 @@ func configureGarbageCollector(memoryLimit int64) {
 		debug.SetMemoryLimit(memoryLimit)
 	}
 }
+
+// adviseHugeHeap follows configureGarbageCollector in a process that need not return memory when it is idle. It saves about a tenth
+// of the CPU time, but the first use of each 2 MiB can wait for the kernel's compaction. A storage server, whose page cache is
+// always full, gains too little for that (journal/bugs/heap2-huge-page-advice.md).
+func adviseHugeHeap() { enableHugePages(int(min(debug.SetMemoryLimit(-1), maxHugeHeapSize))) }
 
 // limitCacheBytes keeps the caches to 4/7 of memoryLimit. They take up to 1.3 times their budget, and near the limit the
 // collector runs continuously (journal/bugs/heap1-cache-fills-memory-limit.md).

@@ -72,6 +72,9 @@ func (f *serverFlags) runServer(command *cobra.Command, memoryLimit int64) error
 		return err
 	}
 	configureGarbageCollector(memoryLimit + cmp.Or(server.CacheBytes, defaultCacheBytes))
+	if server.Role == process.RoleMeta {
+		adviseHugeHeap()
+	}
 	server.CacheBytes = limitCacheBytes(server.CacheBytes, debug.SetMemoryLimit(-1))
 	logger, err := f.newLogger(command.ErrOrStderr())
 	if err != nil {
