@@ -42,8 +42,8 @@ func (p *pair) loseOnlyShard(c *simcluster.Cluster) {
 	require.NoError(p.t, backup.ConfirmMembers(ctx, p.dial(c), simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
 }
 
-func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
-	directory := t.TempDir()
+// runAfterLostShard runs test once west has been promoted, because east has lost its shard. west has the expected tree.
+func runAfterLostShard(t *testing.T, test func(t *testing.T, p *pair, expected map[string]string)) {
 	options := simcluster.Options{Seed: 1, MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
 	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
 		options.Primary = east
@@ -63,7 +63,28 @@ func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 
 		p.promote(p.west)
 		time.Sleep(10 * time.Second) // The old primary is fenced.
-		_, err = mirror.Switch(ctx, p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: directory})
+		test(t, p, expected)
+	})
+}
+
+func TestVolumeKeepsLostNamesUntilFailbackHasCopiedIt(t *testing.T) {
+	runAfterLostShard(t, func(t *testing.T, p *pair, _ map[string]string) {
+		ctx := t.Context()
+		require.NoError(t, p.dial(p.west).CreateVolume(ctx, "other"))
+		m := p.startMirror(p.west, p.east, mirror.Options{BackupDirectory: t.TempDir(), Volumes: []string{"other"}})
+		p.waitUntilMirrored(p.east, "other")
+		require.NoError(t, m.stop())
+		p.west.CrashAll()
+		p.promote(p.east)
+		_, err := p.openDefault(p.east).ReadDir(ctx, "/")
+		require.ErrorIs(t, err, errcode.DataMissing)
+	})
+}
+
+func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
+	directory := t.TempDir()
+	runAfterLostShard(t, func(t *testing.T, p *pair, expected map[string]string) {
+		_, err := mirror.Switch(t.Context(), p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: directory})
 		require.NoError(t, err)
 		require.Equal(t, expected, readTree(t, p.openDefault(p.east)))
 		require.Empty(t, listSnapshotNames(t, p.openDefault(p.east)), "a snapshot from after the loss would list as empty")

@@ -63,7 +63,9 @@ func (f *file) fetchPieces(ctx context.Context, pieces []extent, mode fetchMode,
 		return started.finish(ctx, verify)
 	}
 	client, request := f.Volume.Client, f.newGet(pieces)
-	request.IsPrefetch = mode == fetchPrefetch
+	if request.IsPrefetch = mode == fetchPrefetch; request.IsPrefetch {
+		f.isReadReported.Store(false)
+	}
 	get := (*replica.Client).GetBorrowed
 	if mode == fetchPredicted {
 		get = (*replica.Client).GetPredicted

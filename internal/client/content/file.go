@@ -50,7 +50,7 @@ type file struct {
 	lastState atomic.Pointer[fileState]
 	// isShared is set while other writers seem active, so cached blocks are probably stale.
 	isShared atomic.Bool
-	// isReadReported is set once the file audit has, or is about to get, a request of a read that is no prefetch.
+	// isReadReported is set once the file audit has, or is about to get, a request of a read since the last one of a prefetch.
 	isReadReported atomic.Bool
 	// lookupTime is when a reply other than that to a commit last had the state, in Unix nanoseconds.
 	lookupTime atomic.Int64
@@ -151,6 +151,9 @@ func (f *file) lookUp(ctx context.Context, request *wire.LookupRequest) (*blockM
 func (f *file) lookUpWithMode(ctx context.Context, request *wire.LookupRequest, mode fetchMode) (*blockMap, error) {
 	transfer := rpc.Transfer{Direction: rpc.Download, BlockCount: countRelayedBlocks(request), IsUrgent: mode == fetchUrgent}
 	request.Volume, request.File, request.Snapshot = uint64(f.Volume.ID), f.ID[:], f.Volume.SnapshotID
+	if request.IsPrefetch {
+		f.isReadReported.Store(false)
+	}
 	reply, err := session.CallWithBlocks(ctx, f.Volume.Client, transfer, f.Shard, wire.Lookup, request)
 	if err != nil {
 		return nil, err

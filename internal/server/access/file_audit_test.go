@@ -257,6 +257,36 @@ func TestFileAuditKeepsEveryNameOfFile(t *testing.T) {
 	})
 }
 
+func TestFileAuditHasReadAfterEachPrefetch(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, alice, bob := f.Context(), f.openPaths(f.alice), f.openPaths(f.bob)
+		time.Sleep(10 * time.Second) // The storage servers report their feature level.
+		start := time.Now()
+		bob.Inodes().EnableReadLeases(func() time.Duration { return time.Since(start) })
+		require.NoError(f, alice.WriteFile(ctx, "/brief", make([]byte, 2*format.BlockSize), 0o644))
+		file, err := alice.OpenFile(ctx, "/brief", os.O_WRONLY, 0)
+		require.NoError(f, err)
+		defer file.Close()
+		for hour := range 2 {
+			for _, node := range f.cluster.GetNodes() {
+				node.SetClockOffset(time.Duration(hour) * time.Hour)
+			}
+			_, err := file.WriteAt([]byte("new"), 0)
+			require.NoError(f, err)
+			time.Sleep(10 * time.Second) // A file that has just changed gets no lease.
+			info, err := bob.Stat(ctx, "/brief")
+			require.NoError(f, err)
+			attributes := info.Sys().(*vfs.Attributes)
+			require.NoError(f, bob.Inodes().Prefetch(ctx, attributes.ID, attributes.BlockCount))
+			time.Sleep(time.Second)
+			_, err = bob.Inodes().ReadAt(ctx, attributes.ID, make([]byte, 1), 0)
+			require.NoError(f, err)
+			time.Sleep(time.Second)
+		}
+		require.Equal(f, []string{"bob read /brief", "bob read /brief"}, f.readFileAudit(vfs.FileAuditFilter{Member: "bob"}, "read"))
+	})
+}
+
 func TestFileAuditTellsPrefetchesFromReads(t *testing.T) {
 	runWithFirm(t, func(f *firm) {
 		ctx, alice, bob := f.Context(), f.openPaths(f.alice), f.openPaths(f.bob)

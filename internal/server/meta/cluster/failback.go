@@ -77,7 +77,7 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 		}
 		return nil
 	}
-	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked}, getUnmirroredName(site)
+	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked, HasLostNames: volume.HasLostNames}, getUnmirroredName(site)
 	published := listSnapshots(tx, request.Id)
 	candidates := slices.Concat(listRetained(loadMirrored(tx, request.Id)), published)
 	if index := slices.IndexFunc(candidates, func(info *wire.SnapshotInfo) bool { return info.Id == request.Checkpoint }); index >= 0 {

@@ -73,7 +73,11 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 		if version := GetQuotaShares(tx, volume.Id).Version; version > 0 && site.FeatureLevel >= format.FeatureLevel4 { // Imports ignore the shares.
 			storeQuotaShares(tx, &wire.QuotaShares{Volume: volume.Id, Version: version + 1})
 		}
-		mirrored.IsDiverged, mirrored.IsForked = false, false
+		if mirrored.HasLostNames {
+			volume.HasLostNames = true
+			storeVolume(tx, volume)
+		}
+		mirrored.IsDiverged, mirrored.IsForked, mirrored.HasLostNames = false, false, false
 		if storeMirrored(tx, volume.Id, mirrored); !site.IsPlanned { // A revocation may be among the lost changes.
 			suspendAfterRecovery(tx, volume)
 			requireReview(tx, volume.Name, epoch)
