@@ -1,4 +1,4 @@
-# site23, site24, site25: a third cluster confused the checks of a pair
+# site23, site24, site25, site27: a third cluster confused the checks of a pair
 
 Found by a model testing the operator's tools, with a temporary second standby.
 
@@ -7,6 +7,7 @@ Found by a model testing the operator's tools, with a temporary second standby.
 | site23 | **A failback erased the old primary's unmirrored changes and volumes,** without a snapshot or a backup. | It trusted the successor's `is_planned`, which was about a later switch with the other standby. |
 | site24 | `mirror run` to a detached and promoted standby fenced the serving primary. | Only the standby's record of the pair was checked. |
 | site25 | A failback that was refused for the other standby had already deleted and added snapshots. | That check came after the changes. |
+| site27 | Repeated after a detach, that failback left a held snapshot without its keyring. | The same: the first run had taken the other standby's checkpoint for this one's. |
 
 - **Fix:** what a site records about a pair holds only while both name each other. A primary with another standby is refused before any change, and attaching a standby after a detach clears `is_planned`.
   A standby that refuses to follow is detached again, where it used to stay attached.

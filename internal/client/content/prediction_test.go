@@ -130,3 +130,15 @@ func TestReadOfOwnEdgeBlockFetchesItOnce(t *testing.T) {
 		require.EqualValues(t, 1, getCount.Load())
 	})
 }
+
+func TestAppendIsNotRefusedByCachedLength(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, appender, other := t.Context(), cluster.OpenVolume("appender"), cluster.OpenVolume("other")
+		file := clienttest.CreateFile(t, appender, nil)
+		require.NoError(t, appender.WriteAt(ctx, file, []byte("tail"), format.MaxFileSize-4))
+		require.NoError(t, other.Truncate(ctx, file, 0))
+		offset, err := appender.Append(ctx, file, []byte("record"))
+		require.NoError(t, err)
+		require.Zero(t, offset)
+	})
+}

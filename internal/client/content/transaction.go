@@ -182,7 +182,7 @@ func (t *transaction) applyToSelectedBase(ctx context.Context) (outcome, error) 
 		return outcome{}, err
 	}
 	result, err := t.attemptCommit(ctx, start, nil)
-	if t.isRefusedEdit(err) {
+	if t.isRefusedEdit(err) || errors.Is(err, errcode.TooLarge) && !t.isCreation { // Only a current base can refuse a mutation.
 		result, err = outcome{isConflict: true}, nil
 	}
 	if err == nil && start.isPredicted && t.mutations[0].kind == kindWrite {
