@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -16,6 +18,7 @@ import (
 // It calls recordEffect before the first request that can change a server.
 func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
 	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, LostShards: lostShards, PrepareOnly: true}
+	var unknownAddresses []string
 	for _, address := range addresses {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})
 		if err != nil {
@@ -27,6 +30,14 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addre
 			member = status.Members[index]
 		}
 		request.RunningMembers = append(request.RunningMembers, member)
+		for _, peer := range status.UnknownPeers {
+			unknownAddresses = append(unknownAddresses, peer.Address)
+		}
+	}
+	if len(unknownAddresses) > 0 {
+		if err := checkRunningMembersAreKnown(ctx, pool, slices.Concat(addresses, unknownAddresses), request); err != nil {
+			return err
+		}
 	}
 	number, err := sendForceRejoin(ctx, pool, addresses, request)
 	if err != nil {
@@ -36,6 +47,26 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addre
 	recordEffect()
 	_, err = sendForceRejoin(ctx, pool, addresses, request)
 	return err
+}
+
+// checkRunningMembersAreKnown fails if request omits a running member of the newest topology, and none of its servers knows that
+// member. No survey would ask it, so the recovery would discard its commits.
+func checkRunningMembersAreKnown(ctx context.Context, pool *rpc.Pool, seedAddresses []string, request *wire.ForceRejoinRequest) error {
+	servers := metaclient.FindRunningServers(ctx, pool, seedAddresses, discoveryTimeout)
+	newest := metaclient.FindNewestServer(servers)
+	if newest == nil {
+		return nil
+	}
+	for _, member := range newest.Members {
+		isKnown := slices.ContainsFunc(request.RunningMembers, func(given *wire.MetaMember) bool {
+			server := servers[given.Name]
+			return server != nil && slices.ContainsFunc(server.Members, func(other *wire.MetaMember) bool { return other.Name == member.Name })
+		})
+		if server := servers[member.Name]; server != nil && !isKnown {
+			return errcode.New(errcode.Conflict, "metadata server %s runs at %s, and was added after the disks of the given servers were last written: add its address", member.Name, server.Address)
+		}
+	}
+	return nil
 }
 
 // sendForceRejoin returns the highest recovery number among the responses.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -19,46 +19,46 @@ const diagnosisTimeout = timing.QueryTimeout
 
 // DiagnoseOutage asks each server for its own state, which needs no quorum but an administrator's
 // certificate. It returns an Unavailable error that says why the cluster group cannot have a leader, or
-// nil if it has one, may soon elect one, or no server answers.
+// nil if it has one, may soon elect one, or no server answers. The newest topology among the answers counts.
 func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string) error {
-	var members []*wire.MetaMember
-	for _, report := range queryServers(ctx, pool, seedAddresses) {
-		members = slices.DeleteFunc(report.Members, func(member *wire.MetaMember) bool {
-			return len(report.ClusterGroupHolders) > 0 && !slices.Contains(report.ClusterGroupHolders, member.Name)
-		})
+	servers := FindRunningServers(ctx, pool, seedAddresses, diagnosisTimeout)
+	newest := FindNewestServer(servers)
+	if newest == nil {
+		return nil
 	}
-	var addresses []string
-	for _, member := range members {
-		addresses = append(addresses, member.Address)
-	}
-	reports := queryServers(ctx, pool, addresses)
-
-	var missingNames, runningAddresses []string
+	var missingNames []string
 	var blocker string
-	emptyCount := 0
-	for _, member := range members {
-		switch report := reports[member.Address]; {
-		case len(report.GetGroups()) == 0:
+	runningCount, emptyCount := 0, 0
+	for _, member := range newest.Members {
+		switch server := servers[member.Name]; {
+		case len(newest.ClusterGroupHolders) > 0 && !slices.Contains(newest.ClusterGroupHolders, member.Name):
+		case server == nil || len(server.Groups) == 0:
 			missingNames = append(missingNames, member.Name)
-		case report.Groups[format.ClusterGroup].Leader != "":
+		case server.Groups[format.ClusterGroup].Leader != "":
 			return nil
 		default:
-			runningAddresses, blocker = append(runningAddresses, member.Address), cmp.Or(blocker, report.RejoinBlocker)
-			if report.Empty {
+			runningCount, blocker = runningCount+1, cmp.Or(blocker, server.RejoinBlocker)
+			if server.Empty {
 				emptyCount++
 			}
 		}
 	}
 	cause := "no answer from " + strings.Join(missingNames, ", ")
-	switch {
-	case blocker == "" && len(runningAddresses) > len(missingNames) || len(members) == 0:
+	switch outdatedCause := explainOutdatedServer(servers, newest); {
+	case blocker == "" && runningCount > len(missingNames):
 		return nil
+	case outdatedCause != "":
+		cause = outdatedCause
 	case len(missingNames) == 0:
 		cause = blocker
 	case blocker != "":
 		cause += "; restarted servers wait for all others. Start the missing ones or, if "
-		if len(runningAddresses)-emptyCount > len(members)/2 {
+		if runningCount-emptyCount > (runningCount+len(missingNames))/2 {
 			cause += "no running server's disk was restored from a backup or an image, run 'blindfs cluster resume --yes'. Only if that fails and "
+		}
+		var runningAddresses []string
+		for _, name := range slices.Sorted(maps.Keys(servers)) {
+			runningAddresses = append(runningAddresses, servers[name].Address)
 		}
 		cause += fmt.Sprintf("the missing servers' data is lost for good, run 'blindfs cluster force-rejoin --lost %s %s'",
 			strings.Join(missingNames, ","), strings.Join(runningAddresses, " "))
@@ -66,22 +66,22 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 	return errcode.New(errcode.Unavailable, "the metadata servers have no quorum: %s", cause)
 }
 
-// queryServers returns the reports of the servers that answer, by address.
-func queryServers(ctx context.Context, pool *rpc.Pool, addresses []string) map[string]*wire.ConsensusStatus {
-	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
-	defer cancel()
-	reports := map[string]*wire.ConsensusStatus{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, address := range addresses {
-		calls.Go(func() {
-			if report, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[address] = report
-			}
-		})
+// explainOutdatedServer returns "" unless a member of the newest topology refuses another one as unknown.
+func explainOutdatedServer(servers map[string]*RunningServer, newest *RunningServer) string {
+	isMember := func(name string) bool {
+		return servers[name] != nil && slices.ContainsFunc(newest.Members, func(member *wire.MetaMember) bool { return member.Name == name })
 	}
-	calls.Wait()
-	return reports
+	for _, name := range slices.Sorted(maps.Keys(servers)) {
+		var refusedPeers []string
+		for _, peer := range servers[name].UnknownPeers {
+			if isMember(name) && isMember(peer.Name) {
+				refusedPeers = append(refusedPeers, peer.Name+" at "+peer.Address)
+			}
+		}
+		if len(refusedPeers) > 0 {
+			return fmt.Sprintf("the disk of %s predates the addition of %s. Start the storage servers, which confirm added servers. "+
+				"If they run, list the added ones with 'added = true' in the meta_servers of the server.toml of %s, and restart it", name, strings.Join(refusedPeers, " and "), name)
+		}
+	}
+	return ""
 }

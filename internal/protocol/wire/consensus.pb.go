@@ -2199,8 +2199,12 @@ type ConsensusStatus struct {
 	// The holders of group 0.
 	ClusterGroupHolders []string `protobuf:"bytes,21,rep,name=cluster_group_holders,json=clusterGroupHolders,proto3" json:"cluster_group_holders,omitempty"`
 	FailureDomain       string   `protobuf:"bytes,22,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of the topology which members and cluster_group_holders come from.
+	TopologyVersion uint64 `protobuf:"varint,23,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	// The metadata servers that have called this one as a peer, and that its topology lacks. The addresses are self-declared.
+	UnknownPeers  []*MetaMember `protobuf:"bytes,24,rep,name=unknown_peers,json=unknownPeers,proto3" json:"unknown_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsensusStatus) Reset() {
@@ -2301,6 +2305,20 @@ func (x *ConsensusStatus) GetFailureDomain() string {
 		return x.FailureDomain
 	}
 	return ""
+}
+
+func (x *ConsensusStatus) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *ConsensusStatus) GetUnknownPeers() []*MetaMember {
+	if x != nil {
+		return x.UnknownPeers
+	}
+	return nil
 }
 
 type RaftGroupStatus struct {
@@ -2609,7 +2627,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x14lost_storage_servers\x18* \x03(\tR\x12lostStorageServers\x12'\n" +
 	"\x0frecovery_number\x18+ \x01(\rR\x0erecoveryNumber\x12\x1f\n" +
 	"\vlost_shards\x18, \x03(\rR\n" +
-	"lostShards\"\x82\x03\n" +
+	"lostShards\"\xe7\x03\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -2621,7 +2639,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\x12\x14\n" +
 	"\x05empty\x18\x14 \x01(\bR\x05empty\x122\n" +
 	"\x15cluster_group_holders\x18\x15 \x03(\tR\x13clusterGroupHolders\x12%\n" +
-	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\"\x9e\x02\n" +
+	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\x12)\n" +
+	"\x10topology_version\x18\x17 \x01(\x04R\x0ftopologyVersion\x128\n" +
+	"\runknown_peers\x18\x18 \x03(\v2\x13.blindfs.MetaMemberR\funknownPeers\"\x9e\x02\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2701,11 +2721,12 @@ var file_consensus_proto_depIdxs = []int32{
 	9,  // 21: blindfs.ForceRejoinRequest.running_members:type_name -> blindfs.MetaMember
 	9,  // 22: blindfs.ConsensusStatus.members:type_name -> blindfs.MetaMember
 	27, // 23: blindfs.ConsensusStatus.groups:type_name -> blindfs.RaftGroupStatus
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 24: blindfs.ConsensusStatus.unknown_peers:type_name -> blindfs.MetaMember
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

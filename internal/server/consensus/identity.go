@@ -281,7 +281,8 @@ func newEmptyMajorityError(emptyMembers []string) error {
 	return fmt.Errorf("metadata servers %v, a majority, started on empty disks: restore one, or run 'blindfs cluster force-rejoin' and accept that recent writes may be lost", emptyMembers)
 }
 
-// runIdentity binds the directory and starts the rejoin. It then checks the binding whenever group 0 has no leader.
+// runIdentity binds the directory and starts the rejoin. It then checks the binding, and looks for a newer topology, whenever
+// group 0 has no leader.
 func (n *Node) runIdentity() {
 	if n.GetClusterID() != 0 || n.awaitBinding() {
 		n.adoptRunningTopologies()
@@ -290,6 +291,9 @@ func (n *Node) runIdentity() {
 	for range periodic.Ticks(n.ctx, idleSurveyInterval) {
 		if n.Group(0).leadership.Load().leader == nil {
 			n.stopIfRefused(n.queryIdentities(n.ctx))
+		}
+		if !n.Group(0).health.hadLeaderContact.Load() {
+			n.adoptConfirmedTopologies()
 		}
 	}
 }

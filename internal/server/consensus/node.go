@@ -46,8 +46,9 @@ type Node struct {
 	continuity continuity
 	space      spaceState
 	archive    archiveState
-	// prerequisites is safe for concurrent use.
+	// prerequisites and unknownPeers are safe for concurrent use.
 	prerequisites prerequisiteState
+	unknownPeers  unknownPeers
 	// minFeatureLevel is what peers must support.
 	minFeatureLevel atomic.Uint32
 	// isFirstGroupStale is set while the replica of group 0 lags, or has no contact with a leader.
@@ -76,6 +77,7 @@ func Start(config Config) (*Node, error) {
 		rejoin:         rejoinState{wake: newSignal()},
 		prerequisites:  prerequisiteState{missing: make(chan missingPrerequisite)},
 		health:         serverHealth{shardCounts: map[string]int{}, preferredCounts: map[string]int{}},
+		unknownPeers:   unknownPeers{addressesByName: map[string]string{}},
 		directoryLock:  make(chan struct{}, 1),
 		segmentWritten: newSignal(),
 		failed:         make(chan error, 1),

@@ -258,7 +258,7 @@ func (n *Node) rejoinGroups() {
 		n.setRejoinBlocker(blocker)
 		if blocker != nil && time.Since(lastWarning) >= rejoinWarningInterval {
 			lastWarning = time.Now()
-			n.logger.Warn("this server does not vote yet", "cause", blocker)
+			n.logger.Warn("this server does not vote yet", "cause", n.getRejoinBlocker())
 		}
 		if !n.waitForSurvey(interval) {
 			return
@@ -269,7 +269,7 @@ func (n *Node) rejoinGroups() {
 func (n *Node) getRejoinBlocker() error {
 	n.rejoin.mutex.Lock()
 	defer n.rejoin.mutex.Unlock()
-	return n.rejoin.blocker
+	return n.explainUnknownPeers(n.rejoin.blocker)
 }
 
 func (n *Node) setRejoinBlocker(blocker error) {

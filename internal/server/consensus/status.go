@@ -13,10 +13,13 @@ import (
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
 	status := &wire.ConsensusStatus{Name: n.self.name, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
-	status.FailureDomain = n.config.FailureDomain
+	status.FailureDomain, status.TopologyVersion = n.config.FailureDomain, n.GetTopology().Version
 	status.Empty, status.ClusterGroupHolders = !n.membership.isInitialized.Load(), topology.ListHolders(n.GetTopology().Groups[0])
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})
+	}
+	for _, member := range n.listUnknownPeers() {
+		status.UnknownPeers = append(status.UnknownPeers, &wire.MetaMember{Name: member.Name, Address: member.Address})
 	}
 	// Until the membership file exists, a restart would make the disk count as empty again.
 	status.CaughtUp = !status.Empty

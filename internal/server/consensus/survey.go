@@ -111,6 +111,7 @@ func (n *Node) surveyPeer(ctx context.Context, view *membershipView, p *peer) (*
 func (n *Node) handleSurvey(_ context.Context, caller rpc.Peer, request *wire.SurveyRequest) (*wire.SurveyResponse, error) {
 	response := &wire.SurveyResponse{Name: n.self.name, Layout: n.config.Layout, Incarnation: n.sender.Incarnation}
 	response.FeatureLevel = n.sender.FeatureLevel
+	n.recordUnknownPeer(caller.Name, request.Sender)
 	if err := n.checkPeerIdentity(caller.Name, request.Sender.GetClusterId(), request.Sender.GetSettingsDigest()); err != nil {
 		return nil, err
 	}

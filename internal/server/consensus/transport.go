@@ -88,6 +88,7 @@ func (n *Node) identifySender(caller rpc.Peer, sender *wire.RaftSender) (*peer, 
 	if n.ctx.Err() != nil {
 		return nil, n.newStoppedError()
 	}
+	n.recordUnknownPeer(caller.Name, sender)
 	if err := n.checkPeerIdentity(caller.Name, sender.GetClusterId(), sender.GetSettingsDigest()); err != nil {
 		return nil, err
 	}

@@ -63,16 +63,7 @@ func listStorageServersOf(clusterGroup *consensus.Group, lostNames []string) ([]
 // raiseRecoveryNumber returns the highest number that the servers have afterwards, and all the names that they have
 // recorded. It needs a majority of them.
 func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, request *wire.RecoveryNumber) (merged *wire.RecoveryNumber, err error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
-	defer cancel()
-	responses, failures := make([]*wire.RecoveryNumber, len(servers)), make([]error, len(servers))
-	var calls sync.WaitGroup
-	for index, server := range servers {
-		calls.Go(func() {
-			responses[index], failures[index] = wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, request)
-		})
-	}
-	calls.Wait()
+	responses, failures := s.sendRecoveryNumber(ctx, servers, request)
 	merged = &wire.RecoveryNumber{}
 	var failedNames []string
 	for index, server := range servers {
@@ -86,4 +77,35 @@ func (s *Server) raiseRecoveryNumber(ctx context.Context, servers []*wire.Storag
 		return nil, fmt.Errorf("a majority of the %d storage servers is needed, but %v failed (%w)", len(servers), failedNames, err)
 	}
 	return merged, nil
+}
+
+// sendRecoveryNumber returns a response or a failure for each of servers.
+func (s *Server) sendRecoveryNumber(ctx context.Context, servers []*wire.StorageServer, request *wire.RecoveryNumber) ([]*wire.RecoveryNumber, []error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryNumberTimeout)
+	defer cancel()
+	responses, failures := make([]*wire.RecoveryNumber, len(servers)), make([]error, len(servers))
+	var calls sync.WaitGroup
+	for index, server := range servers {
+		calls.Go(func() {
+			responses[index], failures[index] = wire.RaiseRecoveryNumber.Call(ctx, s.pool, server.Address, request)
+		})
+	}
+	calls.Wait()
+	return responses, failures
+}
+
+// listConfirmedMembers is consensus.Config.ListConfirmedMembers. A name needs two storage servers, so that one that is compromised
+// admits no server. A majority would be too many, because clusterGroup may list mostly servers that were replaced since.
+func (s *Server) listConfirmedMembers(ctx context.Context, clusterGroup *consensus.Group) (names []string) {
+	servers, _ := listStorageServersOf(clusterGroup, nil) // The caller asks again after a failure.
+	responses, _ := s.sendRecoveryNumber(ctx, servers, &wire.RecoveryNumber{})
+	countsByName := map[string]int{}
+	for _, response := range responses {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(response.GetMetaNames()))) {
+			if countsByName[name]++; countsByName[name] == min(2, len(servers)) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
