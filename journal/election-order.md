@@ -39,9 +39,7 @@ In virtual time, `TestShardsOfFailedLeaderAreSpreadPromptly` bounds the election
 
 With all changes, on 5 + 24 + 13 busy machines with 7,400 clients at 16,000 mutations/s, the longest call was 1.2 s, at the kill, and 1.1 s after the return (one run). The full size was not repeated.
 
-## Open
+## Later
 
-In two runs on those machines, two servers handed their shards over as starved within 2 s of each other, while thousands of clients connected. The three others then led all shards for the cooldown of 30 s. Nothing recorded
-whether handshakes, a collection or the host delayed their ticks. A longer wait before that handover would delay it for a server that is really starved, and a shorter cooldown would return shards to one sooner. Neither was tried.
-
-At full size, the two leaders that had won a killed server's shards both handed over to the same server within 0.1 s, "for uneven shard counts". It then led three shards and group 0, and fell behind at 40,000/s.
+Three faults of this design were fixed afterwards: [a split vote of two successors](bugs/elect1-ordered-election-sometimes-fails.md), [two handovers to one server](bugs/elect2-two-shards-choose-one-successor.md),
+and [handovers during a burst of connections](bugs/elect3-new-clients-count-as-starvation.md).

@@ -124,7 +124,7 @@ A hung leader and the recovery from an offered 120,000/s were not repeated.
 | 2.3 steps | 3.06 | [Chaining](chained-commits.md) lowers the count, but not the time. The rest needs [a format with patches](operation-paths.md). |
 | 100,000/s | 68,800/s | At the peak the round trip between metadata machines is 15 ms, with a third of their CPUs idle. Over nine tenths of their packets are not Raft's. No change lowered those, and more metadata servers were not tried. |
 | 15,000 creations/s | 4,650/s | A creation waits 470 ms for its name. [The applier is cheaper](creation-cost.md), and the admission's bound is the suspect. This run had a target of 15 ms, and the smaller cluster 5. |
-| 1.5 s after a leader's kill | Met at 28,000/s | Four such machines do not carry 40,000/s, and [two shards can choose the same successor](election-order.md#open). |
+| 1.5 s after a leader's kill | Met at 28,000/s | Four such machines do not carry 40,000/s, and [two shards could choose the same successor](bugs/elect2-two-shards-choose-one-successor.md). |
 | 16,000/s at a p99 of 20 ms on one machine | No rate above 8,000/s is shown | [The collector of `bench`, and the shared disk](monitor-thread.md#the-slowest-1-at-16000s) |
 | The mount's lone calls | Shown only for `stat` with `--allow-other` | [The gains elsewhere are within the noise](mount-latency.md#on-a-machine-of-its-own). |
 

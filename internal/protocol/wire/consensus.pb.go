@@ -354,8 +354,10 @@ type RaftMessage struct {
 	HealthyTicks          uint64 `protobuf:"varint,35,opt,name=healthy_ticks,json=healthyTicks,proto3" json:"healthy_ticks,omitempty"`
 	// In a heartbeat response: the replica has known no leader for seconds since it last led.
 	HadLongOutage bool `protobuf:"varint,36,opt,name=had_long_outage,json=hadLongOutage,proto3" json:"had_long_outage,omitempty"`
-	// In a heartbeat response: the number of shards that the server leads. Older releases omit it.
+	// In a heartbeat response: the number of shards that the server leads, or was offered before this one. Older releases omit it.
 	LedShardCount *uint32 `protobuf:"varint,37,opt,name=led_shard_count,json=ledShardCount,proto3,oneof" json:"led_shard_count,omitempty"`
+	// In a heartbeat: the leader intends to hand the shard to the receiver. In a response: the sender has recorded that offer.
+	HasShardOffer bool `protobuf:"varint,38,opt,name=has_shard_offer,json=hasShardOffer,proto3" json:"has_shard_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *RaftMessage) GetLedShardCount() uint32 {
 		return *x.LedShardCount
 	}
 	return 0
+}
+
+func (x *RaftMessage) GetHasShardOffer() bool {
+	if x != nil {
+		return x.HasShardOffer
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -2463,7 +2472,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xc8\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xf0\x05\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2488,7 +2497,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\rdeclines_load\x18\" \x01(\bR\fdeclinesLoad\x12#\n" +
 	"\rhealthy_ticks\x18# \x01(\x04R\fhealthyTicks\x12&\n" +
 	"\x0fhad_long_outage\x18$ \x01(\bR\rhadLongOutage\x12+\n" +
-	"\x0fled_shard_count\x18% \x01(\rH\x00R\rledShardCount\x88\x01\x01B\x12\n" +
+	"\x0fled_shard_count\x18% \x01(\rH\x00R\rledShardCount\x88\x01\x01\x12&\n" +
+	"\x0fhas_shard_offer\x18& \x01(\bR\rhasShardOfferB\x12\n" +
 	"\x10_led_shard_count\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

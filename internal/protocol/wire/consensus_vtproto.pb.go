@@ -339,6 +339,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasShardOffer {
+		i--
+		if m.HasShardOffer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LedShardCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LedShardCount))
 		i--
@@ -2459,6 +2471,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.LedShardCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LedShardCount))
 	}
+	if m.HasShardOffer {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4331,6 +4346,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LedShardCount = &v
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasShardOffer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasShardOffer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,14 +29,15 @@
 // Rejoin. A server cannot tell a current disk from an old one, so after every start it neither votes
 // nor acknowledges until it has learned from its peers what it may have forgotten. rejoin.go states
 // the rule, and model/rejoin.pml checks it. continuity.go lets a majority prove that its disks are current.
-// recovery.go continues a group that has lost a majority of its voters.
+// unknown_peers.go finds members that an old disk lacks. recovery.go continues a group that has lost a majority of its voters.
 //
 // Safety depends on no clock: a read is confirmed by a quorum after it arrives.
 //
 // # Leadership
 //
 // One function decides when a leader hands its group over (handover.go): for a stalled disk, a stale replica of
-// group 0, a starved process, a partition from the clients, a move, a server of a better rank, or one with fewer shards.
+// group 0, a starved process, a partition from the clients, a move, a server of a better rank, or one with fewer shards,
+// which orders the offers of all leaders (shard_offer.go).
 // The followers of a lost leader campaign in the order of their loads (succession.go). A quorum whose
 // leader answers late replaces it (slow_leader.go). A candidate waits up to 5 s for the votes of servers that have
 // reported slow writes (slow_vote.go). A group's timeouts grow with the round trip to its nearest quorum, and those

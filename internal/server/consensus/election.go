@@ -12,7 +12,8 @@ type elector struct {
 	// earlyCampaignTick, if not zero, is when to start campaigning without an election timeout.
 	earlyCampaignTick uint64
 	// successionTick, if not zero, is when to campaign for the leader that was lost in successionTerm (succession.go).
-	successionTick, successionTerm uint64
+	// The campaign is repeated until successionEndTick.
+	successionTick, successionEndTick, successionTerm uint64
 	// voteWaitEndTick is when the election timeout of the current campaign starts.
 	voteWaitEndTick uint64
 	// contestEndTick and yieldEndTick end the two rules of split_vote.go.

@@ -55,9 +55,10 @@ type replicaHealth struct {
 	healthyTicks uint64
 	// hadLongOutage is set from when the replica has known no leader for firstGroupDelayTicks until it leads.
 	hadLongOutage bool
-	// reportedShardCount is the number of shards that the server leads, if reportsShardCount is set.
+	// reportedShardCount is the number of shards that the server leads or was offered earlier, if reportsShardCount is set.
 	reportedShardCount int
 	reportsShardCount  bool
+	hasRecordedOffer   bool
 }
 
 // leaderHealth describes a leader.
@@ -67,6 +68,8 @@ type leaderHealth struct {
 	// writeAge is that of the oldest pending write.
 	writeAge  uint64
 	tickDelay time.Duration
+	// hasLastingDelay is set if tickDelay is not that of a short pause or of a burst of new connections.
+	hasLastingDelay bool
 	// staleTicks counts the consecutive ticks without a current replica of group 0. hasFirstGroupLeader says that group has one.
 	staleTicks          uint64
 	hasFirstGroupLeader bool
@@ -84,7 +87,8 @@ type leaderHealth struct {
 	termTicks uint64
 	// shardCount is the number of shards that the server leads. shardLimit is the highest such number if one server fails and
 	// the others share its shards evenly, which is the load that each is sized for.
-	shardCount, shardLimit int
+	shardCount, shardLimit  int
+	isPreferredByFirstGroup bool
 }
 
 // candidateHealth describes a responding voter.
@@ -102,6 +106,7 @@ type candidateHealth struct {
 	attemptTick uint64
 	// shardCount is the number of shards that its server leads or is being handed. preferredCount is the number that prefer it.
 	shardCount, preferredCount int
+	isPreferredByFirstGroup    bool
 }
 
 // handoverReason is a reason for a handover, with the candidates that it applies to.
@@ -110,7 +115,9 @@ type handoverReason struct {
 	retryTicks uint64
 	// shedsLoad says that leading may be the cause, so the server must not take the group back soon.
 	shedsLoad bool
-	isBetter  func(leader leaderHealth, candidate candidateHealth) bool
+	// needsOffer says that the candidate's count must include what other leaders hand to it (shard_offer.go).
+	needsOffer bool
+	isBetter   func(leader leaderHealth, candidate candidateHealth) bool
 }
 
 // handoverReasons has the most urgent first.
@@ -127,7 +134,7 @@ var handoverReasons = []handoverReason{
 	}},
 	{name: "starved process", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
 		// A successor beyond its limit may fall behind itself, which costs more than the late answers of this leader.
-		return isStarved(l.tickDelay, c.tickDelay) && c.canTakeLoad(l) &&
+		return l.hasLastingDelay && isStarved(l.tickDelay, c.tickDelay) && c.canTakeLoad(l) &&
 			(c.isBelowShardLimit(l) || getRelativeLoad(c.shardCount+1, c.tickDelay) < getRelativeLoad(l.shardCount, l.tickDelay))
 	}},
 	{name: "cut off from clients", retryTicks: urgentRetryTicks, shedsLoad: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
@@ -143,20 +150,29 @@ var handoverReasons = []handoverReason{
 		}
 		return c.rank < l.rank && (c.rank == 0 || l.isFirstGroup) && c.canRebalance(l, requiredTicks)
 	}},
-	{name: "uneven shard counts", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {
+	{name: "uneven shard counts", retryTicks: urgentRetryTicks, needsOffer: true, isBetter: func(l leaderHealth, c candidateHealth) bool {
 		requiredTicks := uint64(rebalanceTicks)
 		if l.termTicks <= rankDelayTicks {
 			requiredTicks = promptEvenOutTicks
 		}
 		// Without its report, the count could be too low, and the shard would return. A server that recovers gets its
 		// preferred shards, from other leaders and at the same time.
-		isUneven := c.reportsShardCount && max(c.shardCount, c.preferredCount)+1 < l.shardCount
+		nextLoad := getLoad(max(c.shardCount, c.preferredCount)+1, c.isPreferredByFirstGroup)
+		isUneven := c.reportsShardCount && nextLoad < getLoad(l.shardCount, l.isPreferredByFirstGroup)
 		return l.rank > 0 && !l.isFirstGroup && c.isAssigned && isUneven && c.canRebalance(l, requiredTicks)
 	}},
 }
 
 func isStarved(tickDelay, otherTickDelay time.Duration) bool {
 	return tickDelay >= max(minStarvedDelay, minStarvedRatio*otherTickDelay)
+}
+
+// getLoad counts group 0 as half a shard, so that its leader gets an additional shard last.
+func getLoad(shardCount int, isPreferredByFirstGroup bool) int {
+	if isPreferredByFirstGroup {
+		return 2*shardCount + 1
+	}
+	return 2 * shardCount
 }
 
 // getRelativeLoad returns a server's shards per unit of its speed.
@@ -183,12 +199,12 @@ func (c candidateHealth) canRebalance(l leaderHealth, requiredTicks uint64) bool
 		(c.attemptTick == 0 || l.ticksSinceAttempt >= requiredTicks)
 }
 
-// getLoadOrder puts a shard's preferred leader first, and its other servers by their numbers of shards.
+// getLoadOrder puts a shard's preferred leader first, and its other servers by their loads.
 func (c candidateHealth) getLoadOrder(l leaderHealth) int {
 	if c.rank == 0 || l.isFirstGroup {
 		return 0
 	}
-	return 1 + c.shardCount
+	return 1 + getLoad(c.shardCount, c.isPreferredByFirstGroup)
 }
 
 // selectSuccessor returns a nil reason if the leader stays. Failed attempts rotate over the candidates, because one that

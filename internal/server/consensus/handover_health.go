@@ -34,6 +34,9 @@ type leadershipTransfer struct {
 	candidates      []candidateHealth
 	// expectedLeader is the last known leader, or the successor during a transfer. The ticks own it.
 	expectedLeader *peer
+	// offerTarget is nil unless this leader offers its shard. isOffered is set if the last heartbeat had an offer (shard_offer.go).
+	offerTarget *follower
+	isOffered   bool
 }
 
 // AddTakeoverRefusals changes the number of reasons for which this leader keeps the group from servers of a better rank. It takes
@@ -58,6 +61,11 @@ func (n *Node) countLedShards() {
 			counts[servers[0]]++
 		}
 	}
+}
+
+// isPreferredByFirstGroup stands for leading group 0. All servers agree on it, also while that group changes its leader.
+func (n *Node) isPreferredByFirstGroup(name string) bool {
+	return n.GetTopology().Groups[0].Servers[0] == name
 }
 
 // getShardLimit returns leaderHealth.shardLimit.
@@ -93,7 +101,7 @@ func (t *leadershipTransfer) tick() {
 		t.handOver()
 		return
 	}
-	t.expectedLeader = cmp.Or(g.leadership.Load().leader, t.expectedLeader)
+	t.expectedLeader, t.offerTarget = cmp.Or(g.leadership.Load().leader, t.expectedLeader), nil
 	if t.healthyTickCount%lagSampleTicks == 1 && g.getRank(g.node.self) < g.getRank(g.leadership.Load().leader) {
 		// An idle group shows neither a slow disk, nor that a replica which waits for a snapshot lags.
 		g.writer.writeRecord(nil)
@@ -124,14 +132,15 @@ func (t *leadershipTransfer) reportHealth(m *wire.RaftMessage) {
 	n := t.group.node
 	m.Lagging, m.FollowsClusterGroup, m.HealthyTicks = t.group.health.isLagging.Load(), !n.isFirstGroupStale.Load(), t.healthyTickCount
 	m.TickDelayMicroseconds, m.DeclinesLoad = uint32(n.health.getTickDelay().Microseconds()), n.health.declinesLoad.Load()
-	m.HadLongOutage, m.LedShardCount = t.hadLongOutage, n.health.ledShardCount.Load()
+	m.HadLongOutage = t.hadLongOutage
+	m.LedShardCount, m.HasShardOffer = n.health.shardLoad.getReport(t.group)
 }
 
 func decodeHealth(m *wire.RaftMessage) replicaHealth {
 	return replicaHealth{
 		writeTicks: m.WriteTicks, isLagging: m.Lagging, followsClusterGroup: m.FollowsClusterGroup, healthyTicks: m.HealthyTicks,
 		tickDelay: time.Duration(m.TickDelayMicroseconds) * time.Microsecond, declinesLoad: m.DeclinesLoad, hadLongOutage: m.HadLongOutage,
-		reportsShardCount: m.LedShardCount != nil, reportedShardCount: int(m.GetLedShardCount()),
+		reportsShardCount: m.LedShardCount != nil, reportedShardCount: int(m.GetLedShardCount()), hasRecordedOffer: m.HasShardOffer,
 	}
 }
 
@@ -142,17 +151,20 @@ func (t *leadershipTransfer) handOver() {
 	}
 	t.expectedLeader = g.node.self
 	id, reason := selectSuccessor(t.measureLeader(), t.candidates)
-	if reason == nil {
+	successor := g.replicator.findFollower(id)
+	if reason == nil || !reason.needsOffer {
+		t.offerTarget = nil
+	}
+	if reason == nil || reason.needsOffer && !t.offerShard(successor) {
 		return
 	}
-	successor := g.replicator.findFollower(id)
 	t.attemptTick, successor.attemptTick = g.tickCount, g.tickCount
 	t.expectedLeader = successor.peer
 	g.node.countLedShards() // The other groups decide in the same tick.
 	if reason.shedsLoad {
 		g.node.health.startCooldown(time.Now())
 	}
-	g.logger.Info("handing the group over", "successor", successor.name, "reason", reason.name)
+	g.logger.Info("handing the group over", "successor", successor.name, "reason", reason.name, "tick_delay", g.node.health.getTickDelay())
 	g.raft.TransferLeader(id)
 }
 
@@ -164,6 +176,7 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 		staleTicks: t.staleTickCount, hasFirstGroupLeader: n.Group(0).health.hadLeaderContact.Load(), isLeaving: g.configurator.isLeaving,
 		isCutOff: n.health.isCutOff, refusesRebalancing: t.refusalCount.Load() > 0, ticksSinceAttempt: math.MaxUint64, isFirstGroup: g.index == 0,
 		shardCount: n.health.shardCounts[n.self.name], shardLimit: n.getShardLimit(), termTicks: t.termTickCount,
+		hasLastingDelay: n.health.hasLastingDelay, isPreferredByFirstGroup: n.isPreferredByFirstGroup(n.self.name),
 	}
 	if t.attemptTick != 0 {
 		leader.ticksSinceAttempt = g.tickCount - t.attemptTick
@@ -182,7 +195,7 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 				replicaHealth: f.replicaHealth, id: id, rank: g.getRank(f.peer), matchIndex: progress.Match,
 				shardCount: max(n.health.shardCounts[f.name], f.reportedShardCount), preferredCount: n.health.preferredCounts[f.name],
 				isUpToDate: progress.State == tracker.StateReplicate && progress.Match >= max(g.configurator.lastConfiguration.index, g.health.commitSamples[0]),
-				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval,
+				isDistant:  n.getRoundTrip(f.peer) >= electionTicks*tickInterval, isPreferredByFirstGroup: n.isPreferredByFirstGroup(f.name),
 			}
 			if candidate.isAssigned = candidate.rank < assignedCount; g.tickCount-f.attemptTick < attemptMemoryTicks {
 				candidate.attemptTick = f.attemptTick

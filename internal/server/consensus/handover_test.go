@@ -21,6 +21,7 @@ func TestSelectSuccessor(t *testing.T) {
 	}{
 		{"healthy", func(leader, candidate, candidate) {}, 0, ""},
 		{"starved", func(l leader, _, _ candidate) { l.tickDelay = slow }, 1, "starved process"},
+		{"delayed briefly", func(l leader, _, _ candidate) { l.tickDelay, l.hasLastingDelay = slow, false }, 0, ""},
 		{"all starved", func(l leader, a, b candidate) { l.tickDelay, a.tickDelay, b.tickDelay = slow, slow/3, slow/3 }, 0, ""},
 		{"starved beside a cooldown", func(l leader, a, _ candidate) { l.tickDelay, a.declinesLoad = slow, true }, 2, "starved process"},
 		{"starved beside a backlog and a distant server", func(l leader, a, b candidate) { l.tickDelay, a.isLagging, b.isDistant = slow, true, true }, 0, ""},
@@ -46,6 +47,8 @@ func TestSelectSuccessor(t *testing.T) {
 		{"beyond the limit", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount = 1, 4, 3 }, 2, "uneven shard counts"},
 		{"uneven", func(l leader, _, b candidate) { l.rank, l.shardCount, b.shardCount = 3, 4, 1 }, 2, "uneven shard counts"},
 		{"uneven by one", func(l leader, _, _ candidate) { l.rank, l.shardCount = 3, 3 }, 0, ""},
+		{"uneven by one and group 0", func(l leader, _, _ candidate) { l.rank, l.shardCount, l.isPreferredByFirstGroup = 3, 3, true }, 1, "uneven shard counts"},
+		{"uneven beside group 0", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.isPreferredByFirstGroup = 3, 4, true }, 2, "uneven shard counts"},
 		{"uneven until other shards return", func(l leader, a, _ candidate) { l.rank, l.shardCount, a.shardCount, a.preferredCount = 3, 3, 0, 2 }, 0, ""},
 		{"uneven at the preferred leader", func(l leader, _, _ candidate) { l.shardCount = 4 }, 0, ""},
 		{"uneven beside an older release", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.reportsShardCount = 3, 0, false }, 0, ""},
@@ -53,7 +56,7 @@ func TestSelectSuccessor(t *testing.T) {
 		{"uneven after an election", func(l leader, a, _ candidate) { l.rank, a.shardCount, a.healthyTicks = 3, 0, 2 }, 1, "uneven shard counts"},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
-			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64, shardCount: 2, shardLimit: 3}, make([]candidateHealth, 2)
+			l, candidates := leaderHealth{ticksSinceAttempt: math.MaxUint64, shardCount: 2, shardLimit: 3, hasLastingDelay: true}, make([]candidateHealth, 2)
 			for index := range candidates {
 				candidates[index] = candidateHealth{
 					replicaHealth: replicaHealth{followsClusterGroup: true, healthyTicks: 100, reportsShardCount: true},

@@ -61,7 +61,8 @@ func TestStarvedServersOverloadNoOther(t *testing.T) {
 		for range 2 * minCooldown / tickInterval {
 			c.servers[2].node.Load().health.tickDelay.Store(20 * int64(time.Millisecond))
 			time.Sleep(tickInterval / 2)
-			require.LessOrEqual(t, *c.servers[1].node.Load().health.ledShardCount.Load(), uint32(2))
+			shardCount, _ := c.servers[1].node.Load().health.shardLoad.getReport(nil)
+			require.LessOrEqual(t, *shardCount, uint32(2))
 		}
 		require.Equal(t, 2, countShards(0, 0, 20, 0, 0)[1])
 	})

@@ -52,6 +52,9 @@ func (g *Group) send(m *wire.RaftMessage) {
 		g.step(decodeMessage(m))
 	} else if to := g.replicator.findFollower(m.To); to != nil && !g.rejoiner.isBelowVoteFloor(m) {
 		g.elector.recordPreVote(m)
+		if to == g.transfer.offerTarget && getType(m) == raftpb.MsgHeartbeat {
+			m.HasShardOffer = true
+		}
 		g.replicator.sendOrDefer(to, m)
 	}
 }
@@ -67,7 +70,13 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
 		sender.replicaHealth = decodeHealth(m)
-	case raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgHeartbeat:
+		g.transfer.recordOffer(m)
+	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgPreVoteResp:
+		if !m.Reject && g.elector.postponeCampaign() {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if m.Term == g.term && !m.Reject && m.Index > g.log.getLastIndex() {
 			return // The sender has another history, and Raft would panic.

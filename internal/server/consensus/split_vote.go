@@ -1,8 +1,8 @@
 package consensus
 
-// Two voters whose timeouts end together grant each other's pre-votes, and then each votes for itself. Without a third
-// voter that costs another timeout. So a voter that grants a pre-vote delays its own campaign, and of two that have
-// just started with equal logs, the one of the better rank ignores the other's request.
+// Two voters whose timeouts end together both win their pre-votes, and then each votes for itself. If the other voters split
+// evenly, that costs another timeout. So a voter that grants a pre-vote delays its own campaign, also one that has begun. Of two
+// that have just started with equal logs, the one of the better rank ignores the other's request.
 
 import (
 	"go.etcd.io/raft/v3"
@@ -13,7 +13,8 @@ import (
 
 const (
 	contestTicks = 2
-	// contestGapTicks separates two periods of one rule, because a voter that cannot win may campaign in every tick.
+	// contestGapTicks separates two periods of one rule, because a voter that cannot win may campaign in every tick. It does
+	// not apply until elector.successionEndTick, which bounds the repeated campaigns of a succession.
 	contestGapTicks = electionTicks / 2
 )
 
@@ -27,7 +28,7 @@ func (e *elector) recordPreVote(m *wire.RaftMessage) {
 }
 
 func (e *elector) startPeriod(endTick *uint64) {
-	if now := e.group.tickCount; *endTick == 0 || now >= *endTick+contestGapTicks {
+	if now := e.group.tickCount; *endTick == 0 || now >= *endTick+contestGapTicks || now <= e.successionEndTick {
 		*endTick = now + contestTicks
 	}
 }
@@ -35,6 +36,17 @@ func (e *elector) startPeriod(endTick *uint64) {
 // isYielding reports whether the election timeout is suspended for another voter's campaign.
 func (e *elector) isYielding() bool {
 	return !e.group.isLeader() && e.group.tickCount < e.yieldEndTick
+}
+
+// postponeCampaign reports whether a granted pre-vote is ignored, because this pre-candidate has granted another's since. The
+// other voters grant both. The campaign is repeated after the period, unless the other one has started a term.
+func (e *elector) postponeCampaign() bool {
+	g := e.group
+	if g.softState.RaftState != raft.StatePreCandidate || !e.isYielding() {
+		return false
+	}
+	e.successionTick, e.successionTerm = e.yieldEndTick, g.term
+	return true
 }
 
 // contestPreVote reports whether request is ignored. The own request is then repeated, because the other voter

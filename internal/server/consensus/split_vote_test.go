@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestConstantPreVotesSuspendFewTicks(t *testing.T) {
@@ -25,4 +27,29 @@ func TestConstantPreVotesSuspendFewTicks(t *testing.T) {
 	}
 	require.Equal(t, tickCount/4, yieldCount)
 	require.Equal(t, tickCount/4, contestCount)
+}
+
+// Each of the two other voters is nearer to another candidate.
+func TestSimultaneousCampaignsOfTwoInFiveDoNotSplit(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 5}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		followers := c.listOthers(leader)
+		for pair, delay := range map[[2]int]time.Duration{{0, 1}: 3, {0, 2}: 2, {1, 3}: 2, {0, 3}: 3, {1, 2}: 3} {
+			c.network.SetLinkFaults(followers[pair[0]].name, followers[pair[1]].name, simnet.Faults{MinDelay: delay * time.Millisecond, MaxDelay: delay * time.Millisecond})
+		}
+		time.Sleep(time.Second)
+		c.network.Isolate(leader.name)
+		time.Sleep(tickInterval)
+		for index, s := range followers {
+			g := s.getGroup(0)
+			require.True(t, g.lock())
+			require.NoError(t, g.raft.ForgetLeader())
+			if index < 2 {
+				require.NoError(t, g.raft.Campaign())
+			}
+			g.unlock()
+		}
+		time.Sleep(tickInterval)
+		require.NotNil(t, findLeader(followers, 0))
+	})
 }

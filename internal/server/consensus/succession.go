@@ -19,6 +19,9 @@ const (
 	disconnectedTicks = 2 * heartbeatTicks
 	// campaignStepTicks separates the campaigns of two successors. The servers' ticks differ in phase by up to one.
 	campaignStepTicks = 2
+	// unanimousLossTicks is the silence after which the other followers have lost the leader too. Until then, one whose
+	// connection has not failed, or that got a later heartbeat, ignores pre-votes.
+	unanimousLossTicks = electionTicks + heartbeatTicks + 1
 )
 
 // checkLeaderLoss precedes Raft's tick, and so its earliest timeout.
@@ -28,7 +31,8 @@ func (e *elector) checkLeaderLoss() {
 	if current.isLeader || current.leader == nil || !g.configurator.raftMembers[g.rejoiner.getRaftID()] {
 		return
 	}
-	silentTicks := g.tickCount - g.replicator.getFollower(current.leader).contact.tickCount
+	contactTick := g.replicator.getFollower(current.leader).contact.tickCount
+	silentTicks := g.tickCount - contactTick
 	if silentTicks <= g.scaleTicks(electionTicks-1) && (silentTicks < g.scaleTicks(disconnectedTicks) || !g.node.isUnresponsive(current.leader)) {
 		return
 	}
@@ -36,18 +40,21 @@ func (e *elector) checkLeaderLoss() {
 	g.drainRaft()
 	order := g.node.getSuccessorIndex(g, current.leader)
 	e.successionTick, e.successionTerm = g.tickCount+g.scaleTicks(uint64(1+campaignStepTicks*order)), g.term
+	e.successionEndTick = contactTick + g.scaleTicks(unanimousLossTicks)
 }
 
-// tickSuccession reports whether Raft's election timeout is suspended until this replica's campaign.
+// tickSuccession reports whether Raft's election timeout is suspended until this replica's last ordered campaign.
 func (e *elector) tickSuccession() bool {
 	g := e.group
 	e.checkLeaderLoss()
 	if e.successionTick == 0 || g.softState.Lead != raft.None || g.term != e.successionTerm {
-		e.successionTick = 0
+		e.successionTick, e.successionEndTick = 0, 0
 		return false
 	}
 	if g.tickCount >= e.successionTick && !e.isYielding() {
-		e.successionTick = 0
+		if e.successionTick = g.tickCount + g.scaleTicks(1); e.successionTick > e.successionEndTick {
+			e.successionTick = 0
+		}
 		_ = g.raft.Campaign()
 	}
 	return true
@@ -76,14 +83,16 @@ func (n *Node) getSuccessorIndex(g *Group, lostLeader *peer) int {
 	return len(successors)
 }
 
-// listSuccessors returns the other responsive servers of a group by rank, and those of a shard first by shardCounts.
+// listSuccessors returns the other responsive servers of a group by rank, and those of a shard first by their loads.
 func (n *Node) listSuccessors(group uint32, lostLeader *peer, shardCounts map[string]int) []string {
 	names := slices.DeleteFunc(slices.Clone(getAssignment(n.GetTopology(), group).GetServers()), func(name string) bool {
 		member := n.findMember(name)
 		return member == nil || member == lostLeader || n.isUnresponsive(member)
 	})
 	if group != 0 {
-		slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(shardCounts[a], shardCounts[b]) })
+		slices.SortStableFunc(names, func(a, b string) int {
+			return cmp.Compare(getLoad(shardCounts[a], n.isPreferredByFirstGroup(a)), getLoad(shardCounts[b], n.isPreferredByFirstGroup(b)))
+		})
 	}
 	return names
 }

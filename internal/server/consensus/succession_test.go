@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // The times are simulated. Under load, the followers beyond the quorum lack the last entries, and cannot win.
@@ -51,12 +49,7 @@ func TestShardsOfFailedLeaderAreSpreadPromptly(t *testing.T) {
 						c.crash(failed)
 					}
 					electedTermSum, _ := measureLeaders()
-					checkTime := func(t require.TestingT) { require.LessOrEqual(t, time.Since(start), scenario.maxElectionTime) }
-					if scenario.isHung && scenario.isLoaded {
-						knownbug.ExpectIntermittentFailure(t, "elect1", checkTime)
-					} else {
-						checkTime(t)
-					}
+					require.LessOrEqual(t, time.Since(start), scenario.maxElectionTime)
 					time.Sleep(500 * time.Millisecond)
 					settledTermSum, counts := measureLeaders()
 					require.Equal(t, []int{2, 2, 2, 3}, counts)
@@ -88,4 +81,19 @@ func TestFailedConnectionAloneStartsNoElection(t *testing.T) {
 		require.True(t, isLeader)
 		require.Equal(t, expectedTerm, term)
 	})
+}
+
+// The first successor misses the last heartbeat, so the others ignore its first pre-vote.
+func TestFirstSuccessorWinsAlthoughItLosesLeaderEarly(t *testing.T) {
+	for seed := range uint64(8) {
+		runCluster(t, clusterOptions{serverCount: 5, seed: seed}, func(t *testing.T, c *testCluster) {
+			time.Sleep(time.Second)
+			leader, successor := c.servers[0], c.servers[1]
+			require.Equal(t, leader.name, c.waitForLeader(c.servers, 0).name)
+			c.partition([]*testServer{leader}, []*testServer{successor})
+			time.Sleep(heartbeatTicks * tickInterval)
+			c.network.Isolate(leader.name)
+			require.Equal(t, successor.name, c.waitForLeader(c.listOthers(leader), 0).name)
+		})
+	}
 }
