@@ -62,9 +62,25 @@ func (t *Tree) deriveReservationID(entry entryName) format.FileID {
 func (t *Tree) retryWithReservations(ctx context.Context, listIDs func() []format.FileID, attempt func(context.Context) error) error {
 	var attemptCount int
 	reservedIDs := map[format.FileID]bool{}
+	var turnEnds []func()
+	defer func() {
+		for _, endTurn := range turnEnds {
+			endTurn()
+		}
+	}()
 	err := t.retryOnConflict(ctx, func(ctx context.Context) error {
 		if attemptCount++; attemptCount > optimisticAttemptCount {
-			for _, id := range listIDs() {
+			// A call queues only for its first IDs, which are sorted, so no calls wait for each other.
+			ids := slices.Compact(listIDs())
+			if attemptCount == optimisticAttemptCount+1 {
+				for _, id := range ids {
+					turnEnds = append(turnEnds, t.reservations.awaitTurn(ctx, id))
+				}
+			}
+			if ctx.Err() != nil { // It may lack its turn, and its release would end the reservation of another call.
+				return attempt(ctx)
+			}
+			for _, id := range ids {
 				reservedIDs[id] = true
 				t.updateReservation(ctx, &wire.ReserveInodeRequest{File: id[:]})
 			}

@@ -44,6 +44,7 @@ type treeState struct {
 	retiredHashes *lru.Cache[epochName, []byte]
 	handles       handleTable
 	spares        spareFiles
+	reservations  reservationQueues
 	// vacantTargetCount is the number of consecutive calls of RecordWriteTarget for a vacant path.
 	vacantTargetCount atomic.Int64
 	// creationDirectories is by path. See creation_directory.go.

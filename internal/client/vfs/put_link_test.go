@@ -72,6 +72,25 @@ func TestPutKeepsModeThatChangesAfterRepeatedConflicts(t *testing.T) {
 	})
 }
 
+func TestConcurrentPutsThatShareClientsTakeTurns(t *testing.T) {
+	runWithSimulatedVolume(t, func(t *testing.T, cluster *simcluster.Cluster, near *vfs.Volume) {
+		const putCount = 120
+		require.NoError(t, putText(t, near, "first"))
+		volumes := make([]*vfs.Volume, 4)
+		for index := range volumes {
+			volumes[index] = openSimulatedVolume(t, cluster, fmt.Sprint("writer", index))
+		}
+		cluster.Net.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+		var puts errgroup.Group
+		start := time.Now()
+		for index := range putCount {
+			puts.Go(func() error { return putText(t, volumes[index%len(volumes)], "text") })
+		}
+		require.NoError(t, puts.Wait())
+		require.Less(t, time.Since(start), putCount*50*time.Millisecond)
+	})
+}
+
 func TestConcurrentPutsOfOnePathTakeTurns(t *testing.T) {
 	runWithSimulatedVolume(t, func(t *testing.T, cluster *simcluster.Cluster, near *vfs.Volume) {
 		require.NoError(t, putText(t, near, "first"))
