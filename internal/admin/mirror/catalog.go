@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/client/session"
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -25,9 +24,12 @@ type catalog struct {
 	// begunCount numbers the copies, and copiedNumber is the last one that has succeeded.
 	begunCount   atomic.Uint64
 	copiedNumber uint64
+	// trimLimit is the highest position through which the primary can have trimmed its log without a detach since attach.
+	trimLimit atomic.Uint64
 }
 
-// copyCatalog returns once the standby has the catalog of an instant after the call began. Concurrent callers share copies.
+// copyCatalog returns once the standby has the catalog of an instant after the call began, at which isAttached held.
+// Concurrent callers share copies.
 func (m *mirror) copyCatalog(ctx context.Context) error {
 	c, begunCount := &m.catalog, m.catalog.begunCount.Load()
 	if err := c.lock.Acquire(ctx, 1); err != nil {
@@ -47,7 +49,7 @@ func (m *mirror) copyCatalog(ctx context.Context) error {
 	if c.hasScanned {
 		standby, err := GetSite(ctx, m.standby)
 		if err == nil {
-			err = m.reportStandby(ctx, standby)
+			_, err = m.reportStandby(ctx, standby)
 		}
 		if err != nil {
 			return err
@@ -64,9 +66,8 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 	switch {
 	case siteErr != nil:
 		return false, siteErr
-	case primary.RecoveryNumber != m.site.PairedPeerRecoveryNumber || primary.Epoch != m.site.Epoch:
-		// The page, and any snapshot before it, may be from a history that the standby does not share.
-		return false, errcode.New(errcode.Conflict, "the primary has had a recovery or a promotion")
+	case !m.isAttached(primary):
+		return false, errNotAttached
 	case err != nil || proto.Equal(page.To, c.cursor):
 		return false, err
 	}
@@ -81,7 +82,9 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if c.cursor = response.Site.Catalog; c.cursor.GetPosition() >= primary.TrimmedPosition+trimRecordCount {
+	c.cursor = response.Site.Catalog
+	c.trimLimit.Store(max(primary.TrimmedPosition, c.cursor.GetPosition()))
+	if c.cursor.GetPosition() >= primary.TrimmedPosition+trimRecordCount {
 		_, err = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
 	}
 	return page.HasMore || !proto.Equal(page.To, c.cursor), err

@@ -227,7 +227,7 @@ func (m *mirror) pollPrimary(ctx context.Context) error {
 		return err
 	}
 	maps.Copy(exceptions, m.markBehind(changed))
-	if err := m.copyCatalog(ctx); err != nil {
+	if err := m.copyCatalog(ctx); err != nil { // Its success also proves that changed lacks no volume.
 		return err
 	}
 	progress := &wire.MirrorProgress{TimeNs: primary.TimeNs}

@@ -193,14 +193,6 @@ func (h *history) crashSite() {
 	time.Sleep(20 * time.Second)
 }
 
-func (h *history) getSite(c *simcluster.Cluster) *wire.Site {
-	operator := h.dialOperator(c)
-	defer operator.Close()
-	site, err := mirror.GetSite(h.t.Context(), operator)
-	require.NoError(h.t, err)
-	return site
-}
-
 func (h *history) detachStandby() {
 	require.NoError(h.t, mirror.Detach(h.t.Context(), h.administrator))
 }

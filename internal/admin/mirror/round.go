@@ -26,7 +26,10 @@ const (
 	garbagePollInterval = 250 * time.Millisecond
 )
 
-var errPurged = errors.New("the primary has purged the volume")
+var (
+	errPurged         = errors.New("the primary has purged the volume")
+	errReleased error = errcode.New(errcode.Conflict, "the primary has released the snapshot")
+)
 
 // mirrorVolume runs a round for each of the primary's pending snapshots.
 func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) error {
@@ -59,12 +62,16 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		}
 		m.recordRound(v, snapshot.Id, false)
 		m.options.Logger.Debug("copied a snapshot", "volume", v.name, "snapshot_id", snapshot.Id, "duration", time.Since(startTime))
-		hasBase, request.Checkpoint = true, snapshot.Id
-		if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: request}}); err != nil {
+		request.Checkpoint = snapshot.Id
+		acknowledged, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: request}})
+		if err != nil {
 			return err
 		}
+		if hasBase = acknowledged.Volume.GetCheckpoint().GetId() == snapshot.Id; !hasBase {
+			return errReleased
+		}
 	}
-	if !format.IsHiddenSnapshot(v.checkpoint) {
+	if !hasBase || !format.IsHiddenSnapshot(v.checkpoint) { // No shard indexes the next change.
 		return errcode.New(errcode.Unavailable, "the primary has returned no snapshot")
 	}
 	return nil
@@ -134,18 +141,19 @@ func hasSnapshot(ctx context.Context, volume, id uint64, clusters ...*client.Cli
 	return true, nil
 }
 
-// checkRetained also fails if the primary has had a recovery, which may have damaged the snapshot.
+// checkRetained also fails unless isAttached holds, because a recovery may have damaged the snapshot.
 func (m *mirror) checkRetained(ctx context.Context, v *volume, snapshot uint64) error {
 	response, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: &wire.SiteCommand_Volume{Id: v.id}}})
 	if err != nil {
 		return err
 	}
-	for _, pending := range response.Volume.GetPending() {
-		if pending.Id == snapshot && response.Site.RecoveryNumber == m.site.PairedPeerRecoveryNumber {
-			return nil
-		}
+	if !m.isAttached(response.Site) {
+		return errNotAttached
 	}
-	return errcode.New(errcode.Conflict, "the primary has released the snapshot, or has had a recovery")
+	if !slices.ContainsFunc(response.Volume.GetPending(), func(pending *wire.SnapshotInfo) bool { return pending.Id == snapshot }) {
+		return errReleased
+	}
+	return nil
 }
 
 // round makes the standby's live volume equal to a snapshot of source, which is the standby itself in a rollback.

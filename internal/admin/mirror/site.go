@@ -178,7 +178,8 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
 		return err
 	}
-	if err := m.reportStandby(ctx, standby); err != nil {
+	attached, err := m.reportStandby(ctx, standby)
+	if err != nil {
 		return err
 	}
 	if m.session, err = m.standby.GetSessionID(ctx); err != nil {
@@ -199,22 +200,34 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 		return fmt.Errorf("standby: %w", err)
 	}
 	m.site, m.catalog.cursor = response.Site, response.Site.Catalog
+	m.catalog.trimLimit.Store(max(attached.TrimmedPosition, m.catalog.cursor.GetPosition()))
 	if err := m.loadVolumes(ctx); err != nil {
 		return err
 	}
 	return m.copyCatalog(ctx)
 }
 
-// reportStandby tells the primary the standby's addresses and local holds.
-func (m *mirror) reportStandby(ctx context.Context, standby *wire.Site) error {
+var errNotAttached error = errcode.New(errcode.Conflict, "the primary has had a detach, a recovery or a promotion")
+
+// isAttached reports whether primary has had no detach, recovery or promotion since attach. Only then are its earlier answers
+// from the standby's history, and its indices of changes those that loadVolumes has found. A detach trims the catalog log past
+// every cursor, so attaching a standby again does not hide it.
+func (m *mirror) isAttached(primary *wire.Site) bool {
+	return primary.PeerId == m.site.ClusterId && primary.TrimmedPosition <= m.catalog.trimLimit.Load() &&
+		primary.RecoveryNumber == m.site.PairedPeerRecoveryNumber && primary.Epoch == m.site.Epoch
+}
+
+// reportStandby tells the primary the standby's addresses and local holds, and returns the primary's site.
+func (m *mirror) reportStandby(ctx context.Context, standby *wire.Site) (*wire.Site, error) {
 	peer, err := describePeer(ctx, m.standby, standby)
 	if err != nil {
-		return fmt.Errorf("standby: %w", err)
+		return nil, fmt.Errorf("standby: %w", err)
 	}
-	if _, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: peer}}); err != nil {
-		return fmt.Errorf("primary: %w", err)
+	response, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AttachStandby{AttachStandby: peer}})
+	if err != nil {
+		return nil, fmt.Errorf("primary: %w", err)
 	}
-	return nil
+	return response.Site, nil
 }
 
 func (m *mirror) changeStandby(ctx context.Context, command *wire.SiteCommand) (*wire.SiteResponse, error) {
