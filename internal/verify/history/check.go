@@ -7,7 +7,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +16,6 @@ const (
 	defaultMaxStates = 1_000_000
 	// maxParallelFiles bounds the memory of a check.
 	maxParallelFiles = 4
-	// maxDescribedOperations bounds the pending operations that an error lists.
-	maxDescribedOperations = 12
 )
 
 // The ways in which a history fails the check.
@@ -74,24 +71,4 @@ func checkFile(operations []*Operation, options Options) error {
 		}
 	}
 	return nil
-}
-
-// describeDeepestState lists the operations that could come next, those that observed the size first.
-func (m *model) describeDeepestState() string {
-	s, successCount := m.deepest, len(m.events)-m.unknownCount
-	candidates := m.getCandidates(s)
-	getRank := func(e *event) int64 {
-		if size, isKnown := e.getObservedSize(); isKnown && size == s.contents.size {
-			return 0
-		}
-		return e.deadline
-	}
-	slices.SortStableFunc(candidates, func(a, b *event) int { return cmp.Compare(getRank(a), getRank(b)) })
-	var text strings.Builder
-	fmt.Fprintf(&text, "the longest order has %d of %d successful operations (%d more are unknown) and ends at size %d, with %d candidates:",
-		successCount-s.pendingCount, successCount, m.unknownCount, s.contents.size, len(candidates))
-	for _, e := range candidates[:min(len(candidates), maxDescribedOperations)] {
-		fmt.Fprintf(&text, "\n  %v", e.Operation)
-	}
-	return text.String()
 }

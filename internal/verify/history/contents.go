@@ -57,6 +57,17 @@ func (c contents) truncate(size int64) contents {
 	return contents{size: size, pages: c.pages[:position]}
 }
 
+// getByte returns the byte at offset, or -1 past the end.
+func (c contents) getByte(offset int64) int {
+	if offset >= c.size {
+		return -1
+	}
+	if position, isFound := c.findPage(offset / pageSize); isFound {
+		return int(c.pages[position].data[offset%pageSize])
+	}
+	return 0
+}
+
 // isReadResult reports whether a read of length bytes at offset returns data.
 func (c contents) isReadResult(data []byte, offset, length int64) bool {
 	if int64(len(data)) != max(0, min(length, c.size-offset)) {

@@ -37,7 +37,9 @@ type event struct {
 //  3. A mutation may not erase a marker that a pending read has returned. If it must precede that read,
 //     it therefore precedes the marker's source too.
 type model struct {
-	events []*event
+	// operations includes those that have not taken effect, which are no events.
+	operations []*Operation
+	events     []*event
 	// observers and producers index events by getObservedSize and getResultingSize. Observers are in order
 	// of their deadlines.
 	observers, producers map[int64][]*event
@@ -60,10 +62,13 @@ type state struct {
 	unknownBudget int
 	// forced is the step that rule 1 demands, or nil.
 	forced *event
+	// lastEvent has led from previous to this state. Both are nil in the initial state.
+	previous  *state
+	lastEvent *event
 }
 
 func newModel(operations []*Operation, clockSkew time.Duration, maxStates int) *model {
-	m := &model{observers: map[int64][]*event{}, producers: map[int64][]*event{}, remainingStates: maxStates}
+	m := &model{operations: operations, observers: map[int64][]*event{}, producers: map[int64][]*event{}, remainingStates: maxStates}
 	slices.SortStableFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.CallTime, b.CallTime) })
 	lastByClient := map[string]*event{}
 	for _, operation := range operations {
@@ -146,6 +151,7 @@ func (m *model) applyEvent(current *state, e *event) *state {
 		return nil
 	}
 	next := *current
+	next.previous, next.lastEvent = current, e
 	if e.Outcome == Succeeded {
 		next.pendingCount--
 	} else if e.likelyOffset != current.contents.size {
