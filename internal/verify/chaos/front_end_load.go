@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +57,7 @@ func (w *worker) raceOnEntries(client frontEndClient, group string, burst uint64
 		order := random.Perm(len(entryNames))
 		operation := history.Operation{File: group, Kind: kinds[random.IntN(len(kinds))], Entry: entryNames[order[0]]}
 		if operation.Kind == history.Publish {
-			operation.Data = w.newPayload(1)
+			operation.Data = w.newUniquePayload(1) // The history identifies the file of an SMB handle by its contents.
 		} else if operation.Kind != history.Remove {
 			operation.Target = entryNames[order[1]]
 		}
@@ -72,6 +73,12 @@ func (w *worker) sleepRaceOffset() { time.Sleep(time.Duration(w.random.Int64N(in
 
 // getEntryName returns the name in the root directory of an entry of group.
 func getEntryName(group, entry string) string { return group + "-" + entry }
+
+// getTemporaryName returns the source of a publishing rename. No later call reuses it, because a rename with an unknown
+// outcome could then publish that call's contents.
+func getTemporaryName(publish *history.Operation) string {
+	return getEntryName(publish.File, hex.EncodeToString(publish.Data))
+}
 
 // recordFrontEndCall records call. An error number or an HTTP status does not tell whether a mutation may
 // still take effect, so every error but a refusal has an unknown outcome.

@@ -231,13 +231,18 @@ func (w *worker) callPrivateFile(ctx context.Context) {
 	}
 }
 
-// newPayload returns 8 to 8+sizeRange bytes. They do not come from the seed, so that a restarted client
-// never repeats one, except for a third of an extended load's payloads.
+// newPayload is newUniquePayload, except that a third of an extended load's payloads repeat one byte.
 func (w *worker) newPayload(sizeRange int) []byte {
-	payload := make([]byte, 8+w.random.IntN(sizeRange))
+	payload := w.newUniquePayload(sizeRange)
 	if w.options.IsExtended && w.random.IntN(3) == 0 {
 		return bytes.Repeat([]byte{chooseRandom[byte](w.random, 0, 'a')}, len(payload))
 	}
+	return payload
+}
+
+// newUniquePayload returns 8 to 8+sizeRange bytes. They do not come from the seed, so that a restarted client never repeats one.
+func (w *worker) newUniquePayload(sizeRange int) []byte {
+	payload := make([]byte, 8+w.random.IntN(sizeRange))
 	for index := range payload {
 		payload[index] = byte(rand.Uint32())
 	}

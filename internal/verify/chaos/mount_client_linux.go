@@ -90,7 +90,7 @@ func (c *mountClient) callEntries(operation history.Operation) {
 	_ = c.recordFrontEndCall(operation, func(operation *history.Operation) (err error) {
 		switch operation.Kind {
 		case history.Publish:
-			temporaryPath := c.getPath(getEntryName(operation.File, c.name))
+			temporaryPath := c.getPath(getTemporaryName(operation))
 			if err := os.WriteFile(temporaryPath, operation.Data, 0o600); err != nil {
 				return err
 			}

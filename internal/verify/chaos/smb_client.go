@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -101,14 +100,12 @@ func (c *smbClient) callEntries(operation history.Operation) {
 		return
 	}
 	closeFile := sync.OnceValue(file.Close)
-	// The history identifies a handle's file by its contents, and several files can have a payload of one repeated byte.
-	isIdentified := slices.ContainsFunc(operation.Expected, func(value byte) bool { return value != operation.Expected[0] })
-	if isIdentified && operation.Kind == history.Rename {
+	if len(operation.Expected) > 0 && operation.Kind == history.Rename {
 		operation.Method = "SMB rename"
 		_ = c.recordCall(operation, func(*history.Operation) error {
 			return file.Rename(getEntryName(operation.File, operation.Target), true)
 		})
-	} else if isIdentified && operation.Kind == history.Remove {
+	} else if len(operation.Expected) > 0 && operation.Kind == history.Remove {
 		operation.Method = "SMB delete" // The close removes the name.
 		_ = c.recordCall(operation, func(*history.Operation) error {
 			return cmp.Or(file.SetInfo(message.ClassDisposition, true), closeFile())
@@ -120,7 +117,7 @@ func (c *smbClient) callEntries(operation history.Operation) {
 func (c *smbClient) publishEntry(operation history.Operation) {
 	operation.Method = "SMB rename"
 	_ = c.recordCall(operation, func(operation *history.Operation) error {
-		file, err := c.openFile(getEntryName(operation.File, c.name), winfs.WriteData|winfs.Delete, winfs.OverwriteIf)
+		file, err := c.openFile(getTemporaryName(operation), winfs.WriteData|winfs.Delete, winfs.OverwriteIf)
 		if err != nil {
 			return err
 		}
