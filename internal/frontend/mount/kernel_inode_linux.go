@@ -51,6 +51,8 @@ type kernelInode struct {
 	pendingShrinks []sizeReply
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
 	pendingSetAttr *sizeReply
+	// sizeBeforeSetAttr is the lowest size to which the kernel can have applied pendingSetAttr.
+	sizeBeforeSetAttr uint64
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
 	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
@@ -120,6 +122,7 @@ func (k *kernelInode) recordLowering(since, readTime logicalTime, size uint64) b
 // addLoweredSize adds a size that is set without the inode's lock, so that a pending write can still raise it.
 func (k *kernelInode) addLoweredSize(size sizeRange) {
 	k.sizes.add(size)
+	k.sizeBeforeSetAttr = min(k.sizeBeforeSetAttr, size.low)
 	if ends := k.pendingWriteEnds; ends.high > size.low {
 		k.sizes.add(sizeRange{low: max(ends.low, size.low), high: ends.high})
 	}
@@ -380,6 +383,7 @@ func (k *kernelInode) recordSetAttr(origin requestOrigin, size uint64, reported 
 	}
 	k.sizes.add(sizeRange{size, size, reply.time})
 	k.pendingSetAttr, k.formerSizes, k.permissions = &reply, nil, reported
+	k.sizeBeforeSetAttr = k.sizes.getMinimum()
 	return size
 }
 

@@ -75,3 +75,13 @@ func TestReportStaysOutdatedAfterProbe(t *testing.T) {
 		require.True(t, k.recordReport(slowFetch, 10, permissions{}))
 	}
 }
+
+func TestSetAttrCanZeroPagesFromTheOldSizeUntilItIsConfirmed(t *testing.T) {
+	k := newKernelInode(10)
+	k.recordSetAttr(newOrigin(1), 30, permissions{}, false)
+	k.recordProbe(advanceClock(), 30, permissions{})
+	require.EqualValues(t, 30, k.getMinimumSize())
+	require.EqualValues(t, 10, k.getStableSize())
+	k.recordExclusiveLock()
+	require.EqualValues(t, 30, k.getStableSize())
+}

@@ -37,6 +37,17 @@ func (k *kernelInode) endShrink(threadID uint32) {
 	k.pendingShrinks = slices.DeleteFunc(k.pendingShrinks, func(r sizeReply) bool { return r.hasThread(threadID) })
 }
 
+// getStableSize returns the offset below which no recorded reply can zero or remove a cached page. A reply to SETATTR that raises
+// the size then does that from the old size on, in Linux 7.3. So a probe that reads the new size does not raise the result.
+func (k *kernelInode) getStableSize() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.pendingSetAttr != nil {
+		return min(k.sizes.getMinimum(), k.sizeBeforeSetAttr)
+	}
+	return k.sizes.getMinimum()
+}
+
 // listPendingShrinks returns the sizes past which a thread can have zeroed a page that is still cached.
 func (k *kernelInode) listPendingShrinks() []sizeReply {
 	k.mutex.Lock()

@@ -50,7 +50,7 @@ func (f *fileSystem) reportAttributes(n *node, origin requestOrigin, attributes 
 
 // confirmSizeGeneration updates sizeGeneration, if the kernel's size cannot fall below the last seen one.
 func (n *node) confirmSizeGeneration() {
-	if seen := n.lastSeen.Load(); n.kernel.getMinimumSize() >= seen.encoded.Size {
+	if seen := n.lastSeen.Load(); n.kernel.getStableSize() >= seen.encoded.Size {
 		n.sizeGeneration.Store(seen.generation)
 	}
 }
@@ -215,11 +215,7 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 	for isRecorded, isFirst := false, true; !isRecorded; isFirst = false {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
-			f.raiseKernelSize(file, origin, size)
-			if file.kernel.hasCachedPages.Load() && file.kernel.mayExceed(size, 0) {
-				f.kernel.InodeNotify(file.nodeID, int64(size), 0)
-				_ = f.lowerKernelSize(f.lifetime, file, origin.time, size, false) // Otherwise the reply lowers it.
-			}
+			f.setSizeBeforeReply(file, origin, size)
 		}
 		// The reply undoes a raise that precedes its application. The end of that is known only for resetKernelSize.
 		file.lowerings.addToCount(1)
@@ -233,6 +229,23 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 		}
 		if isRecorded = out.Size == size; !isRecorded || !f.prober.resettingThreads.CompareAndSwap(origin.threadID, false, true) {
 			file.lowerings.addToCount(-1)
+		}
+	}
+}
+
+// setSizeBeforeReply gives the kernel a size that was fetched after origin, or the ceiling if that is lower.
+// It repeats that if a READ has raised the ceiling while it waited for a locked page.
+func (f *fileSystem) setSizeBeforeReply(file *node, origin requestOrigin, size uint64) {
+	for range maxFaultProbeAttempts {
+		if f.raiseKernelSize(file, origin, size); !file.kernel.hasCachedPages.Load() {
+			return
+		}
+		if file.kernel.mayExceed(size, 0) {
+			f.kernel.InodeNotify(file.nodeID, int64(size), 0)
+			_ = f.lowerKernelSize(f.lifetime, file, origin.time, size, false) // Otherwise the reply lowers it.
+		}
+		if !file.kernel.mayBeBelow(file.kernel.limitToCeiling(origin, size)) {
+			return
 		}
 	}
 }

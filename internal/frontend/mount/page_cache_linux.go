@@ -14,7 +14,7 @@ import (
 //     (mapping_owner_linux.go).
 //   - Stores are committed only if no other client has changed the file since their page was read (mapped_write_linux.go).
 //   - After another client's change, a writable mapping gets no page that reaches past the kernel's size (page_read_linux.go).
-//   - While a file is open with O_RDWR, no page is cached that a recorded reply to SETATTR can remove (waitForStableSize).
+//   - While a file is open with O_RDWR, no page is cached that a recorded reply to SETATTR can remove (waitForStablePages).
 //   - Once stores are lost, the file is poisoned: no later one is committed (mappingTable.poisonFile).
 type pageCache struct {
 	// These are shared with the fileSystem.

@@ -71,7 +71,7 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 			return read.refuseLastPage(errPagePastEnd)
 		}
 		if pages != nil && byteCount > 0 {
-			if err := f.waitForStableSize(ctx, file, read, end); err != nil {
+			if err := f.waitForStablePages(ctx, file, read, end, state); err != nil {
 				return err
 			}
 		}
@@ -88,27 +88,56 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 	return byteCount, err
 }
 
-// waitForStableSize returns nil once no recorded reply can lower the kernel's size below the page that ends at or after end.
-// The kernel would remove that page with its stores, and without a writeback that could fail. All mappings of a file
-// share its pages, so this precedes every READ of a file that is open with O_RDWR.
-func (f *fileSystem) waitForStableSize(ctx context.Context, file *node, read *pageRead, end uint64) error {
-	requiredSize := roundUpToPage(end) - uint64(os.Getpagesize()) + 1
-	for deadline := time.Now().Add(setAttrTimeout); file.kernel.getMinimumSize() < requiredSize; {
-		kernelSize := f.limitToKernelSize(ctx, file, end)
-		minimumSize := file.kernel.getMinimumSize()
-		if minimumSize >= requiredSize {
+// waitForStablePages returns nil once no recorded reply can remove the page that ends at or after end. The kernel would
+// discard its stores without a writeback that could fail. All mappings of a file share its pages, so this precedes every
+// READ of a file that is open with O_RDWR. The data was fetched after state.
+func (f *fileSystem) waitForStablePages(ctx context.Context, file *node, read *pageRead, end uint64, state content.Info) error {
+	isStale, err := f.isSizeStale(ctx, file, file.kernel.getStableSize(), end, state)
+	if err != nil {
+		return err
+	}
+	getSize := file.kernel.getMinimumSize // Without a foreign change, only an extension raises the size, and its bytes are zeros.
+	if isStale {
+		getSize = file.kernel.getStableSize
+	}
+	if err := f.waitForStableSize(ctx, file, read, getSize, roundUpToPage(end)-uint64(os.Getpagesize())+1); err != nil {
+		return err
+	}
+	// recordBaselines must not refuse the last page for a SETATTR that has ended unnoticed.
+	if isStale && f.limitToKernelSize(ctx, file, end) == end {
+		if err := f.waitForStableSize(ctx, file, read, getSize, end); read.isReadAhead() {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForStableSize returns nil once getSize, a method of file.kernel, reaches requiredSize.
+func (f *fileSystem) waitForStableSize(ctx context.Context, file *node, read *pageRead, getSize func() uint64, requiredSize uint64) error {
+	for deadline := time.Now().Add(setAttrTimeout); getSize() < requiredSize; {
+		kernelSize := f.limitToKernelSize(ctx, file, requiredSize)
+		stableSize := getSize()
+		if stableSize >= requiredSize {
 			break
 		}
 		go f.correctStaleSize(file) // It gets the inode's lock once the earlier reply has been applied.
 		// The thread that has lowered the size waits for this page.
 		if kernelSize < requiredSize || read.isReadAhead() || time.Now().After(deadline) {
-			return read.refuseLastPage(fmt.Errorf("the page at offset %d is past size %d, which a concurrent SETATTR gives the kernel; open or lock the file first", requiredSize-1, minimumSize))
+			return read.refuseLastPage(fmt.Errorf("offset %d is past size %d, which a concurrent SETATTR gives the kernel; open or lock the file first", requiredSize-1, stableSize))
 		}
 		if err := periodic.Sleep(ctx, 4*probePollInterval); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isSizeStale reports whether the data from stableSize to end, which was fetched after state, can be another client's.
+func (f *fileSystem) isSizeStale(ctx context.Context, file *node, stableSize, end uint64, state content.Info) (bool, error) {
+	if sizeGeneration := file.sizeGeneration.Load(); stableSize < end && sizeGeneration < state.GetPlaintextGeneration() {
+		return f.volume.HasForeignChange(ctx, file.id, sizeGeneration, state)
+	}
+	return false, nil
 }
 
 // prepareStores precedes the fetch of pages that a mapping may store into. It returns a state from before that fetch.
@@ -139,19 +168,15 @@ func (f *fileSystem) recordBaselines(ctx context.Context, file *node, read *page
 	end := in.Offset + uint64(len(data))
 	source := pageSource{generation: state.GetPlaintextGeneration(), kernelSize: f.limitToKernelSize(ctx, file, end)}
 	var refusal error
-	// A reply to SETATTR that is not yet applied can still lower the size, which discards the stores past it.
-	minimumSize, sizeGeneration := min(source.kernelSize, file.kernel.getMinimumSize()), file.sizeGeneration.Load()
+	// A reply to SETATTR that is not yet applied can still zero the page past that size, which discards its stores.
+	stableSize := min(source.kernelSize, file.kernel.getStableSize())
 	if pages.isPoisoned.Load() {
 		source.generation, refusal = 0, errPoisoned
-	} else if minimumSize < end && sizeGeneration < source.generation {
-		hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, sizeGeneration, state)
-		if err != nil {
-			return err
-		}
-		if hasForeignChange {
-			source.kernelSize, source.isSizeStale = minimumSize, true
-			refusal = fmt.Errorf("a writable mapping reads past the kernel's size %d; open or lock the file first: %w", minimumSize, content.ErrForeignChange)
-		}
+	} else if isStale, err := f.isSizeStale(ctx, file, stableSize, end, state); err != nil {
+		return err
+	} else if isStale {
+		source.kernelSize, source.isSizeStale = stableSize, true
+		refusal = fmt.Errorf("a writable mapping reads past the kernel's size %d; open or lock the file first: %w", stableSize, content.ErrForeignChange)
 	}
 	if refusal != nil && opened.isReadWrite && !read.isSplice {
 		if !opened.mayStore.Load() {

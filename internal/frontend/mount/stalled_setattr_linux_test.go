@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -63,6 +64,73 @@ func TestLoadPastEndBesideStalledTruncate(t *testing.T) {
 	require.NoError(t, errors.Join(checkLoad(mapping, 99, 's'), checkLoad(mapping, 100, 0)))
 	require.ErrorIs(t, checkLoad(mapping, pageSize, 's'), errBus)
 	require.NoError(t, <-result)
+}
+
+// The reply to fchmod has the size from before a truncate, and raises the kernel's size when it is applied. Linux 7.3 then
+// zeroes the cached bytes from its old size on, and removes the added pages.
+func TestStoreBesideStalledRaiseOfSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	for name, test := range map[string]struct{ size, storeOffset int }{
+		"BeforeAddedBytes": {size: 12, storeOffset: 0},
+		"IntoAddedPage":    {size: pageSize + 12, storeOffset: pageSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const keptSize = 6
+			f := newFixture(t)
+			file, mapping := f.mapOnB(repeatByte('.', test.size), test.size)
+			descriptor := int(file.Fd())
+			var threadID atomic.Int64
+			result := f.stallAfterReply(func() error {
+				threadID.Store(int64(unix.Gettid()))
+				return unix.Fchmod(descriptor, 0o600)
+			}, func() bool { return f.statPath(f.onA("file")).Mode&0o777 == 0o600 })
+			setStalled := controlStalledThread(t, int(threadID.Load()))
+			require.NoError(t, os.Truncate(f.onA("file"), keptSize))
+			require.NoError(t, exec.Command("stat", f.onB("file")).Run()) // The mount counts this lowering as pending until its thread exits.
+			expected := []byte(repeatByte('.', keptSize) + repeatByte('r', test.size-keptSize))
+			f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), string(expected[keptSize:]))
+
+			// The lock of the first page stops the thread between setting the size and changing the pages.
+			resume := f.pauseNodes(f.cluster.MetaNodes())
+			readResult := make(chan error, 1)
+			go func() { readResult <- unix.Madvise(mapping[:1], unix.MADV_POPULATE_READ) }() // Unlike a load, this blocks no garbage collection.
+			time.Sleep(100 * time.Millisecond)
+			setStalled(false)
+			time.Sleep(100 * time.Millisecond)
+			setStalled(true)
+			resume()
+			if err := <-readResult; !errors.Is(err, unix.EFAULT) {
+				require.NoError(t, err)
+			}
+
+			if catchFault(func() error { mapping[test.storeOffset] = 'X'; return nil }) == nil {
+				expected[test.storeOffset] = 'X'
+			}
+			setStalled(false)
+			require.NoError(t, <-result)
+			require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+			require.Equal(t, string(expected), readFile(t, f.onA("file")))
+		})
+	}
+}
+
+// controlStalledThread returns a function that moves the thread of stallAfterReply to the busy CPU, or to the others.
+func controlStalledThread(t *testing.T, threadID int) (setStalled func(bool)) {
+	var busyCPU, otherCPUs unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &otherCPUs))
+	// The calls for threadID fail only if it has ended, which leaves nothing to stall.
+	_ = unix.SchedGetaffinity(threadID, &busyCPU)
+	for index := range otherCPUs {
+		otherCPUs[index] &^= busyCPU[index]
+	}
+	return func(isStalled bool) {
+		if isStalled {
+			_ = unix.SchedSetaffinity(threadID, &busyCPU)
+		} else {
+			_ = unix.SchedSetaffinity(threadID, &otherCPUs) // It also fails if there is no other CPU.
+		}
+	}
 }
 
 // mapTwiceOnB creates a file of one page, and maps two pages of it through a writable and a read-only descriptor.
