@@ -210,12 +210,12 @@ func (f *fileSystem) finishWrite(file *node, end uint64, mayBeAppend bool) {
 }
 
 // finishSetAttr precedes the reply to SETATTR, whose size it may raise. It gives the kernel that size first, because
-// a reply that changes it also zeroes the rest of the last page, which sendfile may be using.
+// a reply that changes it also zeroes the cached bytes past the lower of the two sizes, which sendfile or a mapping may be using.
 func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.Attr, isTruncate bool) {
 	for isRecorded, isFirst := false, true; !isRecorded; isFirst = false {
 		size := out.Size
 		if !isTruncate { // The kernel suspends writeback during a truncate, so a dirty page would block this.
-			f.setSizeBeforeReply(file, origin, size)
+			f.setSizeBeforeReply(file, origin, size, isFirst)
 		}
 		// The reply undoes a raise that precedes its application. The end of that is known only for resetKernelSize.
 		file.lowerings.addToCount(1)
@@ -233,18 +233,22 @@ func (f *fileSystem) finishSetAttr(file *node, origin requestOrigin, out *fuse.A
 	}
 }
 
-// setSizeBeforeReply gives the kernel a size that was fetched after origin, or the ceiling if that is lower.
-// It repeats that if a READ has raised the ceiling while it waited for a locked page.
-func (f *fileSystem) setSizeBeforeReply(file *node, origin requestOrigin, size uint64) {
+// setSizeBeforeReply gives the kernel a size that was fetched after origin, or a lower ceiling if appliesCeiling is set.
+// It repeats that if a READ has changed the size or the ceiling while it waited for a locked page.
+func (f *fileSystem) setSizeBeforeReply(file *node, origin requestOrigin, size uint64, appliesCeiling bool) {
 	for range maxFaultProbeAttempts {
-		if f.raiseKernelSize(file, origin, size); !file.kernel.hasCachedPages.Load() {
+		raiseOrigin := origin
+		if !appliesCeiling {
+			raiseOrigin = newOrigin(origin.threadID)
+		}
+		if f.raiseKernelSize(file, raiseOrigin, size); !file.kernel.hasCachedPages.Load() {
 			return
 		}
 		if file.kernel.mayExceed(size, 0) {
 			f.kernel.InodeNotify(file.nodeID, int64(size), 0)
 			_ = f.lowerKernelSize(f.lifetime, file, origin.time, size, false) // Otherwise the reply lowers it.
 		}
-		if !file.kernel.mayBeBelow(file.kernel.limitToCeiling(origin, size)) {
+		if !file.kernel.mayBeBelow(size) || appliesCeiling && !file.kernel.mayBeBelow(file.kernel.limitToCeiling(origin, size)) {
 			return
 		}
 	}
