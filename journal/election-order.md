@@ -43,3 +43,7 @@ With all changes, on 5 + 24 + 13 busy machines with 7,400 clients at 16,000 muta
 
 Three faults of this design were fixed afterwards: [a split vote of two successors](bugs/elect1-ordered-election-sometimes-fails.md), [two handovers to one server](bugs/elect2-two-shards-choose-one-successor.md),
 and [handovers during a burst of connections](bugs/elect3-new-clients-count-as-starvation.md).
+
+## Question for a smaller cluster
+
+Near the peak rate, does a leader's kill still leave three shards on one server, and do thousands of new clients still cause handovers? Only separate machines starve independently. 5 metadata, 22 storage and 12 client machines suffice.
