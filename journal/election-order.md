@@ -47,3 +47,8 @@ and [handovers during a burst of connections](bugs/elect3-new-clients-count-as-s
 ## Question for a smaller cluster
 
 Near the peak rate, does a leader's kill still leave three shards on one server, and do thousands of new clients still cause handovers? Only separate machines starve independently. 5 metadata, 22 storage and 12 client machines suffice.
+
+At 34,000/s with 7,200 clients, the build before had two handovers as starved while its clients connected (one run), and the new one none (two runs). After each kill the new one made one handover for uneven counts,
+as did the old one. With 6,000 new clients beside 20,000/s, neither handed over, and the median process had a p99 of 340 ms before and 140 after (one run each).
+
+**The backlog after a kill was not measured.** At that rate `bench` needed longer for its files than I had allowed, so its windows began late, in some runs after the kill. A mistake in my script and the fetch's limit also lost the results of 15 to 18 of the 36 processes.
