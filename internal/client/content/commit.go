@@ -22,8 +22,9 @@ func (t *transaction) commitDraft(ctx context.Context, keys *session.FileKeys, d
 			return nil, err
 		}
 	}
-	// A rename makes no freeze. An unconditional write that it overtakes follows the file, like one to an open descriptor.
-	if t.condition.plaintextGeneration != 0 && t.checks.resolveName != nil {
+	// A plain rename raises the freeze count only for a conditional write, once its resolver has run. An unconditional write
+	// that it overtakes follows the file, like one to an open descriptor.
+	if t.condition.plaintextGeneration != 0 && t.checks.resolveName != nil && t.nameCheckedOperation != t.operation {
 		if err := t.confirmName(ctx); err != nil {
 			return nil, err
 		}

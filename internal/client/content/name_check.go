@@ -45,9 +45,13 @@ func (t *transaction) checkName(ctx context.Context, actual *wire.FreezeCount) e
 
 // confirmName fails with ErrNameChanged unless the path leads to the file.
 func (t *transaction) confirmName(ctx context.Context) error {
+	t.nameCheckedOperation = nil
 	id, err := t.checks.resolveName(ctx)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.NotDirectory) || errors.Is(err, errcode.FileDeleted) || err == nil && id != t.file.ID {
 		return ErrNameChanged
+	}
+	if err == nil {
+		t.nameCheckedOperation = t.operation
 	}
 	return err
 }

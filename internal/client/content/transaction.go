@@ -35,7 +35,9 @@ type transaction struct {
 	condition     generationCondition
 	// expectedFreezes is set if checks has a NameResolver. The path has led to the file since that many freezes had ended.
 	expectedFreezes *wire.FreezeCount
-	mode            modeCheck
+	// nameCheckedOperation is the operation, and thus the session, in which the NameResolver has last returned the file.
+	nameCheckedOperation *session.Operation
+	mode                 modeCheck
 	// draftOffset is where the first mutation takes effect in the last draft. It and lockConflictCount are for a RangeGuard.
 	draftOffset       int64
 	lockConflictCount int

@@ -263,6 +263,7 @@ func (l *lockedFile) storeRecord(ctx context.Context, sessionID uint64, locks lo
 			request := &wire.UpdateLocksRequest{Volume: uint64(f.Volume.ID), File: f.ID[:], Operation: op.ID, ObservedVersion: l.remote.version}
 			request.Release, request.AllowTentative = kind == releaseUpdate, kind == tentativeUpdate
 			request.Freeze = slices.ContainsFunc(locks, func(held Lock) bool { return held.isFreeze })
+			request.WatchingFiles = locks.listWatchingFiles()
 			if l.sessionID != sessionID && !l.held.isReacquirable() {
 				request.PreviousSession = l.sessionID
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Mode says what a lock excludes. Its values are part of the format.
@@ -51,6 +52,8 @@ type Lock struct {
 	isTransient bool
 	// isFreeze makes the lock exclude commits to the file instead of other locks.
 	isFreeze bool
+	// watchingFile is set, together with isFreeze, for a lock of WatchPath.
+	watchingFile *format.FileID
 }
 
 func (l Lock) validate() error {

@@ -10,7 +10,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -53,9 +52,7 @@ func TestConditionalWriteSparesFileRenamedDuringUpload(t *testing.T) {
 func TestConditionalWriteSparesFileRenamedDuringCommit(t *testing.T) {
 	isCommit := func(request rpc.Message) bool { _, ok := request.(*wire.CommitRequest); return ok }
 	renameDuringConditionalWrite(t, isCommit, func(writeErr error, renamedContents string) {
-		knownbug.ExpectFailure(t, "con10", func(t require.TestingT) {
-			require.ErrorIs(t, writeErr, errcode.Conflict)
-			require.Equal(t, "signed", renamedContents)
-		})
+		require.ErrorIs(t, writeErr, errcode.Conflict)
+		require.Equal(t, "signed", renamedContents)
 	})
 }

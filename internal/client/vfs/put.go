@@ -92,7 +92,9 @@ func (v *Volume) WriteFileIfUnchanged(ctx context.Context, path string, data []b
 	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
 	if actual := target.info; err == nil && actual.ID == known.info.ID && actual.PlaintextGeneration == known.info.PlaintextGeneration {
-		err = clearSetIDOnWrite(ctx, v.requireName(path), actual).CommitIfUnchanged(ctx, actual.ID, replacement, actual.PlaintextGeneration)
+		watch := &pathWatch{volume: v, path: path, target: target}
+		defer watch.release()
+		err = clearSetIDOnWrite(ctx, v.tree.Require(Checks{ResolveName: watch.watchAndResolve}), actual).CommitIfUnchanged(ctx, actual.ID, replacement, actual.PlaintextGeneration)
 	} else if err == nil {
 		err = errcode.New(errcode.Conflict, "path has generation %d of file %v, expected %d of %v", actual.PlaintextGeneration, actual.ID, known.info.PlaintextGeneration, known.info.ID)
 	}

@@ -420,6 +420,59 @@ func (x *ModeAnnouncement) GetAttributeVersion() uint64 {
 	return 0
 }
 
+// CommitFence raises FileRecord.freeze_count, so no commit that has an earlier expected_freezes applies. It needs feature level 4.
+type CommitFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitFence) Reset() {
+	*x = CommitFence{}
+	mi := &file_cross_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitFence) ProtoMessage() {}
+
+func (x *CommitFence) ProtoReflect() protoreflect.Message {
+	mi := &file_cross_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitFence.ProtoReflect.Descriptor instead.
+func (*CommitFence) Descriptor() ([]byte, []int) {
+	return file_cross_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CommitFence) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *CommitFence) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 type TombstoneDeliveryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// FileState.stored_block_count for each of DeleteFilesCommand.trash_versions.
@@ -430,7 +483,7 @@ type TombstoneDeliveryResponse struct {
 
 func (x *TombstoneDeliveryResponse) Reset() {
 	*x = TombstoneDeliveryResponse{}
-	mi := &file_cross_shard_proto_msgTypes[4]
+	mi := &file_cross_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +495,7 @@ func (x *TombstoneDeliveryResponse) String() string {
 func (*TombstoneDeliveryResponse) ProtoMessage() {}
 
 func (x *TombstoneDeliveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cross_shard_proto_msgTypes[4]
+	mi := &file_cross_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +508,7 @@ func (x *TombstoneDeliveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneDeliveryResponse.ProtoReflect.Descriptor instead.
 func (*TombstoneDeliveryResponse) Descriptor() ([]byte, []int) {
-	return file_cross_shard_proto_rawDescGZIP(), []int{4}
+	return file_cross_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TombstoneDeliveryResponse) GetBlockCounts() []uint64 {
@@ -478,7 +531,7 @@ type FileStates struct {
 
 func (x *FileStates) Reset() {
 	*x = FileStates{}
-	mi := &file_cross_shard_proto_msgTypes[5]
+	mi := &file_cross_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +543,7 @@ func (x *FileStates) String() string {
 func (*FileStates) ProtoMessage() {}
 
 func (x *FileStates) ProtoReflect() protoreflect.Message {
-	mi := &file_cross_shard_proto_msgTypes[5]
+	mi := &file_cross_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +556,7 @@ func (x *FileStates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileStates.ProtoReflect.Descriptor instead.
 func (*FileStates) Descriptor() ([]byte, []int) {
-	return file_cross_shard_proto_rawDescGZIP(), []int{5}
+	return file_cross_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileStates) GetVolume() uint64 {
@@ -571,7 +624,10 @@ const file_cross_shard_proto_rawDesc = "" +
 	"\x10ModeAnnouncement\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12+\n" +
-	"\x11attribute_version\x18\x03 \x01(\x04R\x10attributeVersion\">\n" +
+	"\x11attribute_version\x18\x03 \x01(\x04R\x10attributeVersion\"9\n" +
+	"\vCommitFence\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\fR\x04file\">\n" +
 	"\x19TombstoneDeliveryResponse\x12!\n" +
 	"\fblock_counts\x18\x01 \x03(\x04R\vblockCounts\"j\n" +
 	"\n" +
@@ -592,26 +648,27 @@ func file_cross_shard_proto_rawDescGZIP() []byte {
 	return file_cross_shard_proto_rawDescData
 }
 
-var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cross_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cross_shard_proto_goTypes = []any{
 	(*ShardQuery)(nil),                // 0: blindfs.ShardQuery
 	(*ShardQueryResponse)(nil),        // 1: blindfs.ShardQueryResponse
 	(*TombstoneDelivery)(nil),         // 2: blindfs.TombstoneDelivery
 	(*ModeAnnouncement)(nil),          // 3: blindfs.ModeAnnouncement
-	(*TombstoneDeliveryResponse)(nil), // 4: blindfs.TombstoneDeliveryResponse
-	(*FileStates)(nil),                // 5: blindfs.FileStates
-	(*ContentsVersion)(nil),           // 6: blindfs.ContentsVersion
-	(*ContentsHistory)(nil),           // 7: blindfs.ContentsHistory
-	(*TrashMark)(nil),                 // 8: blindfs.TrashMark
-	(*DeleteFilesCommand)(nil),        // 9: blindfs.DeleteFilesCommand
-	(*InodeView)(nil),                 // 10: blindfs.InodeView
+	(*CommitFence)(nil),               // 4: blindfs.CommitFence
+	(*TombstoneDeliveryResponse)(nil), // 5: blindfs.TombstoneDeliveryResponse
+	(*FileStates)(nil),                // 6: blindfs.FileStates
+	(*ContentsVersion)(nil),           // 7: blindfs.ContentsVersion
+	(*ContentsHistory)(nil),           // 8: blindfs.ContentsHistory
+	(*TrashMark)(nil),                 // 9: blindfs.TrashMark
+	(*DeleteFilesCommand)(nil),        // 10: blindfs.DeleteFilesCommand
+	(*InodeView)(nil),                 // 11: blindfs.InodeView
 }
 var file_cross_shard_proto_depIdxs = []int32{
-	6,  // 0: blindfs.ShardQueryResponse.min_contents:type_name -> blindfs.ContentsVersion
-	7,  // 1: blindfs.ShardQueryResponse.histories:type_name -> blindfs.ContentsHistory
-	8,  // 2: blindfs.ShardQueryResponse.trash_marks:type_name -> blindfs.TrashMark
-	9,  // 3: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
-	10, // 4: blindfs.FileStates.views:type_name -> blindfs.InodeView
+	7,  // 0: blindfs.ShardQueryResponse.min_contents:type_name -> blindfs.ContentsVersion
+	8,  // 1: blindfs.ShardQueryResponse.histories:type_name -> blindfs.ContentsHistory
+	9,  // 2: blindfs.ShardQueryResponse.trash_marks:type_name -> blindfs.TrashMark
+	10, // 3: blindfs.TombstoneDelivery.command:type_name -> blindfs.DeleteFilesCommand
+	11, // 4: blindfs.FileStates.views:type_name -> blindfs.InodeView
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -633,7 +690,7 @@ func file_cross_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cross_shard_proto_rawDesc), len(file_cross_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

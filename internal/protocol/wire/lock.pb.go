@@ -33,7 +33,9 @@ type LockRecord struct {
 	// The session has yet to check the record against the others, and then to confirm or withdraw it.
 	Tentative bool `protobuf:"varint,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Commits to the file fail with Overloaded while any record has this set.
-	Freeze        bool `protobuf:"varint,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Freeze bool `protobuf:"varint,6,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// In a table of DerivePathWatchID: the files whose conditional commits depend on the entries of its inode.
+	WatchingFiles [][]byte `protobuf:"bytes,190,rep,name=watching_files,json=watchingFiles,proto3" json:"watching_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *LockRecord) GetFreeze() bool {
 	return false
 }
 
+func (x *LockRecord) GetWatchingFiles() [][]byte {
+	if x != nil {
+		return x.WatchingFiles
+	}
+	return nil
+}
+
 // LockTable holds the records of one file.
 type LockTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +186,9 @@ type UpdateLocksRequest struct {
 	// has been dropped, and no lock on the file has been acquired since. It needs feature level 1.
 	PreviousSession uint64 `protobuf:"varint,15,opt,name=previous_session,json=previousSession,proto3" json:"previous_session,omitempty"`
 	// Set by the leader together with freeze, from feature level 2 on. See FileRecord.freeze_count.
-	CountFreeze   bool `protobuf:"varint,25,opt,name=count_freeze,json=countFreeze,proto3" json:"count_freeze,omitempty"`
+	CountFreeze bool `protobuf:"varint,25,opt,name=count_freeze,json=countFreeze,proto3" json:"count_freeze,omitempty"`
+	// Sets LockRecord.watching_files. It needs freeze and feature level 4.
+	WatchingFiles [][]byte `protobuf:"bytes,190,rep,name=watching_files,json=watchingFiles,proto3" json:"watching_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +291,13 @@ func (x *UpdateLocksRequest) GetCountFreeze() bool {
 		return x.CountFreeze
 	}
 	return false
+}
+
+func (x *UpdateLocksRequest) GetWatchingFiles() [][]byte {
+	if x != nil {
+		return x.WatchingFiles
+	}
+	return nil
 }
 
 // UpdateLocksResponse is final for its operation: a refusal is recorded as its outcome too.
@@ -565,7 +583,7 @@ var File_lock_proto protoreflect.FileDescriptor
 const file_lock_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"lock.proto\x12\ablindfs\x1a\fcommon.proto\"\xb5\x01\n" +
+	"lock.proto\x12\ablindfs\x1a\fcommon.proto\"\xdd\x01\n" +
 	"\n" +
 	"LockRecord\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
@@ -573,9 +591,10 @@ const file_lock_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
 	"\fsealed_locks\x18\x04 \x01(\fR\vsealedLocks\x12\x1c\n" +
 	"\ttentative\x18\x05 \x01(\bR\ttentative\x12\x16\n" +
-	"\x06freeze\x18\x06 \x01(\bR\x06freeze\":\n" +
+	"\x06freeze\x18\x06 \x01(\bR\x06freeze\x12&\n" +
+	"\x0ewatching_files\x18\xbe\x01 \x03(\fR\rwatchingFiles\":\n" +
 	"\tLockTable\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\xeb\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.blindfs.LockRecordR\arecords\"\x93\x03\n" +
 	"\x12UpdateLocksRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -586,7 +605,8 @@ const file_lock_proto_rawDesc = "" +
 	"\x0fallow_tentative\x18\a \x01(\bR\x0eallowTentative\x12\x16\n" +
 	"\x06freeze\x18\b \x01(\bR\x06freeze\x12)\n" +
 	"\x10previous_session\x18\x0f \x01(\x04R\x0fpreviousSession\x12!\n" +
-	"\fcount_freeze\x18\x19 \x01(\bR\vcountFreeze\"u\n" +
+	"\fcount_freeze\x18\x19 \x01(\bR\vcountFreeze\x12&\n" +
+	"\x0ewatching_files\x18\xbe\x01 \x03(\fR\rwatchingFiles\"u\n" +
 	"\x13UpdateLocksResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\bR\x06stored\x12(\n" +
 	"\x05table\x18\x02 \x01(\v2\x12.blindfs.LockTableR\x05table\x12\x1c\n" +

@@ -49,6 +49,17 @@ func (m *LockRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WatchingFiles) > 0 {
+		for iNdEx := len(m.WatchingFiles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WatchingFiles[iNdEx])
+			copy(dAtA[i:], m.WatchingFiles[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WatchingFiles[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Freeze {
 		i--
 		if m.Freeze {
@@ -169,6 +180,17 @@ func (m *UpdateLocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WatchingFiles) > 0 {
+		for iNdEx := len(m.WatchingFiles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WatchingFiles[iNdEx])
+			copy(dAtA[i:], m.WatchingFiles[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WatchingFiles[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.CountFreeze {
 		i--
@@ -525,6 +547,12 @@ func (m *LockRecord) SizeVT() (n int) {
 	if m.Freeze {
 		n += 2
 	}
+	if len(m.WatchingFiles) > 0 {
+		for _, b := range m.WatchingFiles {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -583,6 +611,12 @@ func (m *UpdateLocksRequest) SizeVT() (n int) {
 	}
 	if m.CountFreeze {
 		n += 3
+	}
+	if len(m.WatchingFiles) > 0 {
+		for _, b := range m.WatchingFiles {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -826,6 +860,37 @@ func (m *LockRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Freeze = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchingFiles", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchingFiles = append(m.WatchingFiles, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1188,6 +1253,37 @@ func (m *UpdateLocksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CountFreeze = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchingFiles", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WatchingFiles = append(m.WatchingFiles, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1879,6 +1879,9 @@ type NamespaceCommand struct {
 	AuditsEveryEntry bool `protobuf:"varint,141,opt,name=audits_every_entry,json=auditsEveryEntry,proto3" json:"audits_every_entry,omitempty"`
 	// Set with each change from feature level 4 on: it updates Inode.renamed_parent and Inode.removal_index.
 	TracksNames bool `protobuf:"varint,150,opt,name=tracks_names,json=tracksNames,proto3" json:"tracks_names,omitempty"`
+	// With a change, from feature level 4 on: the session and sequence of each LockRecord whose watching_files have had a
+	// CommitFence since it was stored.
+	FencedWatches []*OperationID `protobuf:"bytes,190,rep,name=fenced_watches,json=fencedWatches,proto3" json:"fenced_watches,omitempty"`
 	// The device to which the file audit attributes the change.
 	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
@@ -2038,6 +2041,13 @@ func (x *NamespaceCommand) GetTracksNames() bool {
 		return x.TracksNames
 	}
 	return false
+}
+
+func (x *NamespaceCommand) GetFencedWatches() []*OperationID {
+	if x != nil {
+		return x.FencedWatches
+	}
+	return nil
 }
 
 func (x *NamespaceCommand) GetAuthor() *FileAuditDevice {
@@ -3454,7 +3464,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\x9b\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xd9\n" +
 	"\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
@@ -3471,7 +3481,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0enamed_contents\x18G \x03(\v2\x16.blindfs.NamedContentsR\rnamedContents\x12\x1b\n" +
 	"\thas_trash\x18S \x01(\bR\bhasTrash\x12-\n" +
 	"\x12audits_every_entry\x18\x8d\x01 \x01(\bR\x10auditsEveryEntry\x12\"\n" +
-	"\ftracks_names\x18\x96\x01 \x01(\bR\vtracksNames\x120\n" +
+	"\ftracks_names\x18\x96\x01 \x01(\bR\vtracksNames\x12<\n" +
+	"\x0efenced_watches\x18\xbe\x01 \x03(\v2\x14.blindfs.OperationIDR\rfencedWatches\x120\n" +
 	"\x06author\x18Z \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12+\n" +
 	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
 	"\vshard_count\x18U \x01(\rR\n" +
@@ -3621,27 +3632,28 @@ var file_namespace_proto_depIdxs = []int32{
 	37, // 32: blindfs.NamespaceCommand.begin_restore:type_name -> blindfs.NamespaceCommand.TrashRecords
 	27, // 33: blindfs.NamespaceCommand.set_trash_policy:type_name -> blindfs.SetTrashPolicyRequest
 	23, // 34: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
-	42, // 35: blindfs.NamespaceCommand.author:type_name -> blindfs.FileAuditDevice
-	43, // 36: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
-	25, // 37: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
-	25, // 38: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
-	0,  // 39: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	4,  // 40: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	4,  // 41: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	5,  // 42: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	4,  // 43: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	4,  // 44: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	4,  // 45: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	5,  // 46: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	5,  // 47: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	4,  // 48: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	5,  // 49: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	3,  // 50: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	40, // 35: blindfs.NamespaceCommand.fenced_watches:type_name -> blindfs.OperationID
+	42, // 36: blindfs.NamespaceCommand.author:type_name -> blindfs.FileAuditDevice
+	43, // 37: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	25, // 38: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
+	25, // 39: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
+	0,  // 40: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	4,  // 41: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	4,  // 42: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	5,  // 43: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	4,  // 44: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	4,  // 45: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	4,  // 46: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	5,  // 47: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	5,  // 48: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	4,  // 49: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	5,  // 50: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	3,  // 51: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }

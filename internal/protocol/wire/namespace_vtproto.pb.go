@@ -2367,6 +2367,20 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.FencedWatches) > 0 {
+		for iNdEx := len(m.FencedWatches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FencedWatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.EndsRetention {
 		i--
 		if m.EndsRetention {
@@ -3931,6 +3945,12 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 	}
 	if m.EndsRetention {
 		n += 3
+	}
+	if len(m.FencedWatches) > 0 {
+		for _, e := range m.FencedWatches {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10145,6 +10165,40 @@ func (m *NamespaceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsRetention = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedWatches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedWatches = append(m.FencedWatches, &OperationID{})
+			if err := m.FencedWatches[len(m.FencedWatches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

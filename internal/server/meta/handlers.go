@@ -40,6 +40,7 @@ func (s *Server) registerHandlers() {
 	wire.FindSessionRecords.Handle(s.rpcServer, s.handleFindSessionRecords)
 	wire.DeliverTombstones.Handle(s.rpcServer, s.handleDeliverTombstones)
 	wire.AnnounceMode.Handle(s.rpcServer, s.handleAnnounceMode)
+	wire.FenceCommits.Handle(s.rpcServer, s.handleFenceCommits)
 	wire.UntrashContents.Handle(s.rpcServer, s.handleUntrashContents)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
 	wire.RaiseQuotaShare.Handle(s.rpcServer, s.handleRaiseQuotaShare)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -24,6 +25,10 @@ func (s *Server) handleUpdateLocks(caller rpc.Peer, request *wire.UpdateLocksReq
 	accessVersion, revocationCount := s.gate.GetVersion(), s.gate.GetRevocationCount(caller)
 	checkRevocations := func() error { return s.gate.CheckRevocationCount(revocationCount) }
 	key, err := lock.Validate(request)
+	if err == nil && len(request.WatchingFiles) > 0 && !s.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
+		// The client has seen the level before this server's replica has, and sends the request again.
+		err = errcode.New(errcode.Unavailable, "watching_files needs feature level %d", format.FeatureLevel4)
+	}
 	if err != nil {
 		reply(nil, err)
 		return
@@ -85,11 +90,33 @@ func (s *shard) updateCommitReservation(key content.FileKey, sessionID uint64, c
 	}
 }
 
+// delayWatches makes updates of the watches in table wait until resume is called, or for a few seconds.
+func (s *Server) delayWatches(table content.FileKey, sessionID uint64) (resume func()) {
+	reservations := &s.getFileShard(table.File).commitReservations
+	reservations.TryReserve(table, sessionID, assumedRoundTripMicroseconds)
+	return func() { reservations.Release(table, sessionID) }
+}
+
+func (s *Server) handleFenceCommits(ctx context.Context, caller rpc.Peer, request *wire.CommitFence) (*wire.Empty, error) {
+	if err := s.router.CheckCaller(caller); err != nil {
+		return nil, err
+	}
+	target, err := s.parseFileShard(request.Volume, request.File)
+	if err != nil {
+		return nil, err
+	}
+	_, err = proposeCommand[wire.Empty](ctx, target, kindFenceCommits, request)
+	return &wire.Empty{}, err
+}
+
 // findFreezeDelay returns nil unless request starts a freeze that must wait for a writer. A session that has a
 // freeze is never delayed, because it could not end that one meanwhile. Nor is one for which the store cannot tell that at once.
 func (s *shard) findFreezeDelay(key content.FileKey, request *wire.UpdateLocksRequest) <-chan struct{} {
 	if !request.Freeze {
 		return nil
+	}
+	if len(request.WatchingFiles) > 0 { // Nothing waits for a watch to end, so the session's own are no exception.
+		return s.commitReservations.FindConflict(key, 0)
 	}
 	ended := s.queues.FindFreezeDelay(key)
 	if ended == nil {

@@ -37,6 +37,8 @@ const (
 	kindDropLocks                              // wire.DropLocksCommand
 	kindPurgeVolume                            // wire.PurgeVolumeCommand
 
+	kindFenceCommits commandKind = 0x20 // wire.CommitFence
+
 	kindLimitedCommit     commandKind = 0x30 // wire.LimitedCommitCommand
 	kindRestoreWindow     commandKind = 0x31 // wire.RestoreWindowRequest
 	kindRestoreEntries    commandKind = 0x32 // wire.RestoreEntriesRequest
@@ -166,6 +168,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return nil
 	case kindAnnounceMode:
 		return applyMessage(payload, batch.AnnounceMode)
+	case kindFenceCommits:
+		return applyMessage(payload, batch.FenceCommits)
 	case kindMarkTrash:
 		return applyMessage(payload, batch.MarkTrash)
 	case kindRecordFileAudit:

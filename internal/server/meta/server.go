@@ -269,6 +269,7 @@ func (s *Server) registerServices() {
 		Logger:         config.Logger,
 		GracePeriod:    config.UnlinkGracePeriod,
 		ReadHistories:  s.readHistories,
+		DelayWatches:   s.delayWatches,
 		GetLeaseKeeper: func(shard uint32) *readlease.Keeper { return s.getShard(shard).leases },
 	})
 	s.registerHandlers()

@@ -22,6 +22,19 @@ func (b *Batch) SetFrozen(encodedKey []byte, isFrozen, isCounted bool) {
 	}
 }
 
+// FenceCommits has the effect of a freeze that ends at once. It ignores a file that does not exist.
+func (b *Batch) FenceCommits(fence *wire.CommitFence) error {
+	key, err := NewFileKey(fence.Volume, fence.File)
+	if err != nil {
+		return err
+	}
+	if e := b.editFile(key); e.checkExists() == nil {
+		e.record.FreezeCount++
+		e.save()
+	}
+	return nil
+}
+
 // GetFreezeCount returns how often a file has been frozen.
 func (s Shard) GetFreezeCount(reader kv.Reader, key FileKey) uint64 {
 	return s.loadFile(reader, key).record.GetFreezeCount()

@@ -61,7 +61,7 @@ func getUsage(record *wire.LockRecord) int64 {
 	if record == nil {
 		return 0
 	}
-	return session.RecordBytes + int64(len(record.SealedLocks))
+	return session.RecordBytes + int64(len(record.SealedLocks)+len(record.WatchingFiles)*format.IDSize)
 }
 
 // FindRecord returns the record of a session, or nil.
@@ -82,6 +82,10 @@ func Validate(request *wire.UpdateLocksRequest) (content.FileKey, error) {
 	}
 	if size := len(request.SealedLocks); size > wire.MaxLockRecordBytes {
 		return key, errcode.New(errcode.TooLarge, "sealed_locks has %d bytes, expected at most %d", size, wire.MaxLockRecordBytes)
+	}
+	if files := request.WatchingFiles; len(files) > 0 && !request.Freeze || len(files) > wire.MaxWatchingFiles ||
+		slices.ContainsFunc(files, func(file []byte) bool { return len(file) != format.IDSize }) {
+		return key, errcode.New(errcode.InvalidArgument, "watching_files has %d IDs, expected at most %d of %d bytes, and only with freeze", len(files), wire.MaxWatchingFiles, format.IDSize)
 	}
 	return key, session.Validate(request.Operation)
 }
@@ -151,7 +155,7 @@ func storeRecord(tx kv.Writer, file []byte, table *wire.LockTable, request *wire
 		table.Records = append(table.Records, record)
 	}
 	record.Sequence, record.SealedLocks = request.Operation.Sequence, request.SealedLocks
-	record.Tentative, record.Freeze = isTentative, request.Freeze
+	record.Tentative, record.Freeze, record.WatchingFiles = isTentative, request.Freeze, request.WatchingFiles
 	growth := getUsage(record) - previousUsage
 	if size := table.SizeVT(); growth > 0 && size > maxTableBytes {
 		return errcode.New(errcode.TooLarge, "lock table would have %d bytes, expected at most %d", size, maxTableBytes)

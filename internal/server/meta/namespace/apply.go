@@ -105,7 +105,7 @@ func applyChange(tx kv.Writer, entry consensus.Entry, command *wire.NamespaceCom
 	var changedInodes []*wire.ChangedInode
 	if !duplicate {
 		tree := newTreeWriter(tx, format.VolumeID(request.Volume), entry).withCommand(command)
-		if err := tree.checkUntrashed(request.GetLink()); err != nil {
+		if err := cmp.Or(tree.checkUntrashed(request.GetLink()), tree.checkWatchesFenced()); err != nil {
 			return result{err: err} // The operation stays pending.
 		}
 		auditRecords := tree.listAuditRecords()

@@ -59,4 +59,5 @@ func prefetchChange(reader kv.Reader, request *wire.ChangeNamespaceRequest) {
 			readFile(wire.DecodeStored[wire.EntryValue](readKey(tree.encodeEntryKey(key))).GetChild())
 		}
 	}
+	tree.listWatchTables(request, func(content.FileKey, *wire.LockTable) {})
 }
