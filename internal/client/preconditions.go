@@ -7,6 +7,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
 // Preconditions are the checks that the mutations through one handle of a volume carry. A handle is immutable, shares
@@ -20,6 +21,8 @@ type Preconditions struct {
 	ModeGuard content.ModeGuard
 	// RangeGuard, if set, is that of one write or append to the same file.
 	RangeGuard content.RangeGuard
+	// TrashVersion, if set, is from AddTrashVersion, for the one mutation that overwrites the same file.
+	TrashVersion *format.FileID
 	// LockScope selects the locks whose loss fails a mutation. If it is nil, all of the client's do.
 	LockScope lock.Scope
 }
@@ -34,6 +37,9 @@ func (v *Volume) Require(added Preconditions) *Volume {
 	derived.Store = derived.RequireOfContents(added.History, added.ResolveName)
 	if added.ModeGuard != nil {
 		derived.Store = derived.RequireMode(added.ModeGuard)
+	}
+	if added.TrashVersion != nil {
+		derived.Store = derived.RequireTrashVersion(*added.TrashVersion)
 	}
 	if added.RangeGuard != nil {
 		derived.Store = derived.RequireUnlockedRange(added.RangeGuard)

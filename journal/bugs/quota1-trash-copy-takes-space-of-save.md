@@ -20,3 +20,5 @@ Both cases above pass on real processes. So did 45 consecutive saves of 8 MiB at
 
 **Remaining.** A save that needs over 15/16 of the cluster's available space can still fail because of the copy, which then has the old version.
 The part of a refused copy, at most a sixteenth of the space that was available, is not freed early, so an immediate retry finds that much less.
+
+**Superseded.** A save no longer copies, which deletes this check and its tests: see the [third fix of win8](win8-put-in-place-bypasses-trash.md).

@@ -31,4 +31,22 @@ These designs for keeping the old version were assessed by reading, and not buil
 **Tests.** `TestPutInPlaceKeepsOldContentsInTrash`, `TestTrashCopyIsRestorable` and `TestOverwriteKeepsOldContentsInTrash`. `TestOverwriteSucceedsAtFullQuota`, `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` and
 `TestTrashCopyDoesNotPreventOverwriteOfDamagedFile` replace the tests that required the refusal. No test has a file above 1 GiB. On real processes, smbclient overwrote one of 1,100 MiB, which was then restored intact.
 
-**Open.** A volume with a quota gets no copy, nor does a file above a sixteenth of the available space. `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` marks the missing copy as a known bug.
+**Still open after that.** A volume with a quota gets no copy, nor does a file above a sixteenth of the available space. `TestTrashCopyDoesNotPreventOverwriteAtFullQuota` marks the missing copy as a known bug.
+
+**Third fix: no copy.** The copy was the cause of win8, quota1, space1, and of two finds by a model that tested the second fix:
+
+- save1: an SMB overwrite could never succeed if the copy outlasted the client's timeout, as for 60 MiB at 16 Mbit/s.
+- save2: another laptop's save during the copy was then truncated, and was in no trash entry.
+
+The trash now gets a **trash version**: an inode of its own, whose contents are a pin on a generation of the file (`server/meta/content/trash_version.go`). It is in the file's shard, so one command deletes it and
+ends the pin. Tombstones, the cleanup of sessions, the purge of a volume, the trash's limits and the eviction for space thus apply unchanged. It is trashed from the start, so it is never in the quota.
+The commit that overwrites the file moves the pin to the generation that it replaces. The copy and both cluster-wide queries are deleted.
+
+Rejected:
+- A trash record that names the live inode and a generation. It needs new kinds of tombstone, of cleanup after a crash and of accounting.
+- A truncate that is conditional on the kept generation. Each conflict would add a version, and an appender could starve it.
+
+**Cost.** A save takes four more requests, of which two are commits, whatever the file's size. A restore and a rekey copy the version. A file keeps 1,024 versions, because each is a pin.
+Storage servers learn of the first evictable blocks up to 2.5 s later, so an SMB write that finds no space within 5 s of its overwrite waits and is repeated once. A damaged file's version keeps `fsck` unhealthy until it is purged, like a replaced file.
+
+**Tests.** `client/vfs/trash_version_test.go` replaces `trash_copy_test.go`. Three tests of the copy's check of space went with that check. `TestOverwriteEvictsItsOldVersionForSpace` and `TestFsckNamesDamagedTrashVersionAndNotItsFile` are new.

@@ -30,13 +30,18 @@ func (s *Store) Pin(ctx context.Context, id format.FileID) (*Pin, error) {
 		info, err := s.StatContent(ctx, id)
 		return &Pin{file: f, info: info}, err
 	}
-	for {
+	return f.pin(ctx, nil)
+}
+
+// pin sends a wire.PinRequest with trashVersion, which may be nil.
+func (f *file) pin(ctx context.Context, trashVersion []byte) (*Pin, error) {
+	for s, id := f.store, f.ID; ; {
 		op, err := f.BeginOperation(ctx, session.AcceptAnySession) // A read depends only on the locks of its own file.
 		if err != nil {
 			return nil, err
 		}
 		pin := &Pin{file: f, id: &wire.PinID{Session: op.ID.Session, Sequence: op.ID.Sequence}}
-		sealed, err := metaclient.Call(ctx, s.volume.Client.Meta(), f.Shard, wire.Pin, &wire.PinRequest{Volume: uint64(s.volume.ID), File: id[:], Operation: op.ID})
+		sealed, err := metaclient.Call(ctx, s.volume.Client.Meta(), f.Shard, wire.Pin, &wire.PinRequest{Volume: uint64(s.volume.ID), File: id[:], Operation: op.ID, TrashVersion: trashVersion})
 		if errors.Is(err, errcode.Unavailable) {
 			pin.cancelPin(op)
 			return nil, err
@@ -98,7 +103,7 @@ func (p *Pin) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, err
 
 // Close releases the pin in the background. The end of the session releases it at the latest.
 func (p *Pin) Close() error {
-	if p.isClosed.Swap(true) || p.id == nil {
+	if p.isClosed.Swap(true) || p.id.GetSession() == 0 {
 		return nil
 	}
 	f, client := p.file, p.file.Volume.Client

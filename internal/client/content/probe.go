@@ -11,9 +11,12 @@ import (
 // ProbeExtents fetches the last block of each extent of a file, which stands for the others because storage servers
 // keep them as one record. It fails with DataMissing or Corrupt if one is lost.
 func (s *Store) ProbeExtents(ctx context.Context, id format.FileID) error {
-	f := s.getFile(id)
+	return s.probeExtents(ctx, s.getFile(id), nil)
+}
+
+func (s *Store) probeExtents(ctx context.Context, f *file, pin *Pin) error {
 	for first := uint64(0); ; {
-		state, extents, next, err := s.findRetired(ctx, f, math.MaxUint32, first, math.MaxUint32) // Every extent is below this epoch.
+		state, extents, next, err := s.findRetired(ctx, f, pin, math.MaxUint32, first, math.MaxUint32) // Every extent is below this epoch.
 		if err != nil {
 			return err
 		}

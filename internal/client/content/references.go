@@ -12,7 +12,11 @@ import (
 // ReferencesVersion reports whether the file's map names writeID for one of blocks. It reads no block, and
 // accepts an incomplete file.
 func (s *Store) ReferencesVersion(ctx context.Context, id format.FileID, blocks *wire.BlockRange, writeID []byte) (bool, error) {
-	current, err := s.getFile(id).lookUp(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: true})
+	return s.getFile(id).referencesVersion(ctx, &wire.LookupRequest{Ranges: []*wire.BlockRange{blocks}, AllowIncomplete: true}, writeID)
+}
+
+func (f *file) referencesVersion(ctx context.Context, request *wire.LookupRequest, writeID []byte) (bool, error) {
+	current, err := f.lookUp(ctx, request)
 	if err != nil {
 		return false, err
 	}

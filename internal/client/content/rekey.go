@@ -28,7 +28,7 @@ func (s *Store) RekeyContent(ctx context.Context, id format.FileID, epoch uint32
 	var damagedGeneration uint64
 	backoff := retry.Backoff{Initial: time.Millisecond, Max: time.Second}
 	for first, limit := uint64(0), uint64(rekeyCommitBlocks); ; {
-		state, retired, next, err := s.findRetired(ctx, f, epoch, first, limit)
+		state, retired, next, err := s.findRetired(ctx, f, nil, epoch, first, limit)
 		switch {
 		case err != nil:
 			return err
@@ -59,10 +59,13 @@ func (s *Store) RekeyContent(ctx context.Context, id format.FileID, epoch uint32
 }
 
 // findRetired returns up to limit of the blocks from first on that are under a retired epoch, and the
-// index at which the search continues.
-func (s *Store) findRetired(ctx context.Context, f *file, epoch uint32, first, limit uint64) (state *fileState, retired []extent, next uint64, err error) {
+// index at which the search continues. pin is nil for the current generation.
+func (s *Store) findRetired(ctx context.Context, f *file, pin *Pin, epoch uint32, first, limit uint64) (state *fileState, retired []extent, next uint64, err error) {
 	next = min(first+rekeyLookupBlocks, format.MaxBlockCount)
 	request := &wire.LookupRequest{Volume: uint64(s.volume.ID), File: f.ID[:], Ranges: []*wire.BlockRange{{FirstBlock: first, BlockCount: uint32(next - first)}}}
+	if pin != nil {
+		request.Pin = pin.id
+	}
 	reply, err := session.Call(ctx, s.volume.Client, f.Shard, wire.Lookup, request)
 	if err != nil {
 		return nil, nil, 0, err
@@ -72,7 +75,7 @@ func (s *Store) findRetired(ctx context.Context, f *file, epoch uint32, first, l
 		return nil, nil, 0, err
 	}
 	if len(current.extents) == 0 && next < current.state.BlockCount {
-		next, err = s.skipHole(ctx, f, next)
+		next, err = s.skipHole(ctx, f, pin, next)
 		return current.state, nil, next, err
 	}
 	for index, found := range current.extents {
@@ -90,12 +93,13 @@ func (s *Store) findRetired(ctx context.Context, f *file, epoch uint32, first, l
 
 // skipHole returns an index such that no block from first up to it is under a retired epoch. Shards accept no new
 // block under such an epoch, so a range that is a hole in a generation pinned now can never hold one.
-func (s *Store) skipHole(ctx context.Context, f *file, first uint64) (uint64, error) {
-	pin, err := s.Pin(ctx, f.ID)
-	if err != nil {
-		return 0, err
+func (s *Store) skipHole(ctx context.Context, f *file, pin *Pin, first uint64) (_ uint64, err error) {
+	if pin == nil {
+		if pin, err = s.Pin(ctx, f.ID); err != nil {
+			return 0, err
+		}
+		defer pin.Close()
 	}
-	defer pin.Close()
 	offset, err := pin.skipHole(ctx, first)
 	return getBlockIndex(offset), err
 }

@@ -57,10 +57,11 @@ type Store struct {
 type mutationChecks struct {
 	guard session.Guard
 	// The remaining fields can be nil.
-	history     *WriteHistory
-	resolveName NameResolver
-	modeGuard   ModeGuard
-	rangeGuard  RangeGuard
+	history      *WriteHistory
+	resolveName  NameResolver
+	modeGuard    ModeGuard
+	rangeGuard   RangeGuard
+	trashVersion []byte
 	// isBuffered is set by MarkBuffered.
 	isBuffered bool
 }

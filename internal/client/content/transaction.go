@@ -277,7 +277,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 	d, request := newDraft(start, &t.buffers), t.file.newCommit(t.operation, start.getReadSet())
 	request.ExpectedGeneration, request.ExpectedFreezes = t.condition.plaintextGeneration, t.expectedFreezes
 	request.AllowOwnChanges = t.condition.allowsOwnChanges && t.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3)
-	request.RequiredGeneration = t.requiredGeneration
+	request.RequiredGeneration, request.TrashVersion = t.requiredGeneration, t.checks.trashVersion
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

@@ -89,6 +89,11 @@ func (r rekeyer) runPass(ctx context.Context) error {
 	}
 	// This comes last, because an entry keeps its sealed name on the way into the trash, but not on the way out.
 	err = r.visitTrashPages(ctx, 0, math.MaxUint64, func(page *wire.ListTrashResponse) error {
+		for index, record := range page.Records { // One at a time, because each copy needs room in the quota.
+			if err := deferDamage(r.resealTrashVersion(ctx, record, page.Views[index])); err != nil {
+				return err
+			}
+		}
 		return session.RunParallel(ctx, page.Records, func(ctx context.Context, record *wire.TrashRecord) error {
 			return deferDamage(r.resealTrashName(ctx, record))
 		})
@@ -122,7 +127,7 @@ func (r rekeyer) resealInode(ctx context.Context, id format.FileID) error {
 		return err
 	case view.Inode.GetType() == wire.Inode_DIRECTORY:
 		return r.resealNames(ctx, id)
-	case view.Inode.GetType() == wire.Inode_FILE:
+	case view.Inode.GetType() == wire.Inode_FILE && len(view.Inode.VersionOf) == 0:
 		return r.contents.RekeyContent(ctx, id, r.epoch, isTrashed(view), &r.progress.BlockCount)
 	}
 	return nil
@@ -193,14 +198,18 @@ func (r rekeyer) resealTrashName(ctx context.Context, record *wire.TrashRecord) 
 	if err != nil {
 		return err
 	}
-	_, err = r.changeNamespace(ctx, func(_ context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
-		key := &wire.EntryKey{Parent: record.Parent, NameHash: make([]byte, wire.NameHashSize)} // A record has no name hash.
-		reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child), TrashId: record.Id}
+	if err = r.storeTrashName(ctx, record.Id, entry, child); err == nil {
+		r.progress.ValueCount.Add(1)
+	}
+	return err
+}
+
+func (t *Tree) storeTrashName(ctx context.Context, id uint64, entry entryName, child format.FileID) error {
+	_, err := t.changeNamespace(ctx, func(_ context.Context, keys *seal.Keys, change *wire.ChangeNamespaceRequest) error {
+		key := &wire.EntryKey{Parent: entry.parent[:], NameHash: make([]byte, wire.NameHashSize)} // A record has no name hash.
+		reseal := &wire.ChangeNamespaceRequest_ResealName{Key: key, Value: entry.buildValue(keys, child), TrashId: id}
 		change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
 		return nil
 	})
-	if err == nil {
-		r.progress.ValueCount.Add(1)
-	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
@@ -30,6 +31,10 @@ type TrashRecord struct {
 	AdditionIndex uint64
 	// PrecedesRecovery is set if a recovery may have lost a purge or a restore of the record.
 	PrecedesRecovery bool
+	// Version is set if the record has the contents that a save in place has overwritten. Info.ID then has none of its own.
+	Version *content.Pin
+	// isVersion is also set if those contents are lost.
+	isVersion bool
 	// renamed has the sealed source of a regular file's last rename, if that is known.
 	renamed *wire.TrashRecord
 }
@@ -106,10 +111,14 @@ func (t *Tree) openTrashRecord(ctx context.Context, sealed *wire.TrashRecord, vi
 	if len(sealed.RenamedParent) > 0 {
 		record.renamed = &wire.TrashRecord{Parent: sealed.RenamedParent, Child: sealed.Child, SealedName: sealed.RenamedSealedName}
 	}
-	if err == nil {
-		record.Info, err = t.openChildInfo(ctx, child, view)
-	} else {
+	switch {
+	case err != nil:
 		record.Name = fmt.Sprintf("damaged-name-%d", sealed.Id)
+	case len(view.GetInode().GetVersionOf()) > 0:
+		record.Info, record.Version, err = t.openTrashVersion(ctx, child, view)
+		record.isVersion = true
+	default:
+		record.Info, err = t.openChildInfo(ctx, child, view)
 	}
 	if errcode.IsDamage(err) {
 		record.Info, err = Info{ID: child, areContentsLost: true}, nil
@@ -132,8 +141,33 @@ func (t *Tree) RestoreTrashRecord(ctx context.Context, record *TrashRecord, pare
 			return errcode.New(errcode.Exists, "%q", name)
 		}
 	}
-	_, err := t.linkInode(ctx, record.Info.ID, entryName{parent, name}, false, record.ID)
-	return err
+	link := func(t *Tree, id format.FileID) error {
+		_, err := t.linkInode(ctx, id, entryName{parent, name}, false, record.ID)
+		return err
+	}
+	switch {
+	case record.Version != nil:
+		return t.copyTrashVersion(ctx, record, link)
+	case record.isVersion:
+		return record.Info.CheckContents()
+	}
+	return link(t, record.Info.ID)
+}
+
+// ProbeTrashRecord is content.Store.ProbeExtents for the regular file of record.
+func (t *Tree) ProbeTrashRecord(ctx context.Context, record *TrashRecord) error {
+	if record.Version != nil {
+		return record.Version.ProbeExtents(ctx)
+	}
+	return t.contents.ProbeExtents(ctx, record.Info.ID)
+}
+
+// GetContentsID returns the file for which the blocks of r are sealed.
+func (r *TrashRecord) GetContentsID() format.FileID {
+	if r.Version != nil {
+		return r.Version.GetFileID()
+	}
+	return r.Info.ID
 }
 
 // PurgeTrashRecords erases records. It ignores those that do not exist.

@@ -25,6 +25,7 @@ type entryOperations interface {
 	Unlink(ctx context.Context, parent format.FileID, name string) error
 	RemoveDirectory(ctx context.Context, parent format.FileID, name string) error
 	Rename(ctx context.Context, oldParent format.FileID, oldName string, newParent format.FileID, newName string, flags namespace.RenameFlags) error
+	AddTrashVersion(ctx context.Context, parent format.FileID, name string, id format.FileID) (*format.FileID, error)
 	Open(id format.FileID) *namespace.Handle
 	OpenHeld(ctx context.Context, id format.FileID, predict namespace.OpenPredictor) (*namespace.Handle, error)
 }

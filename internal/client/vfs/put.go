@@ -41,16 +41,16 @@ func (v *Volume) WriteFile(ctx context.Context, path string, data []byte, permis
 		wrapPathError(ctx, "write", path, &err)
 		return err
 	}
-	return v.writeFile(ctx, path, data, permissions, v.resolve)
+	return v.writeFile(ctx, path, data, permissions, false)
 }
 
-// OverwriteFile is WriteFile, but fails if path does not exist.
+// OverwriteFile is WriteFile, but fails if path does not exist, and keeps the old contents in the trash.
 func (v *Volume) OverwriteFile(ctx context.Context, path string, data []byte) error {
-	return v.writeFile(ctx, path, data, 0, v.resolveExisting)
+	return v.writeFile(ctx, path, data, 0, true)
 }
 
-// writeFile creates the file only if resolve succeeds for a missing one.
-func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permissions fs.FileMode, resolve func(context.Context, string, symlinkPolicy) (location, error)) (err error) {
+// writeFile is OverwriteFile if isOverwrite is set.
+func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permissions fs.FileMode, isOverwrite bool) (err error) {
 	defer wrapPathError(ctx, "write", path, &err)
 	replacement, err := buildReplacement(data)
 	if err != nil {
@@ -58,6 +58,10 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 	}
 	upload := v.tree.StartPredictedUpload(ctx, data)
 	defer upload.Close()
+	resolve := v.resolve
+	if isOverwrite {
+		resolve = v.resolveExisting
+	}
 	for {
 		target, err := resolve(ctx, path, followSymlink)
 		if v.tree.RecordWriteTarget(err == nil && !target.exists); err != nil {
@@ -69,7 +73,13 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 			_, err = v.put(ctx, request, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			upload.Close()
-			err = clearSetIDOnWrite(ctx, v.requireName(path), target.info).Commit(ctx, target.info.ID, replacement)
+			var checks Checks
+			if isOverwrite {
+				checks.TrashVersion, err = v.tree.AddTrashVersion(ctx, target.parent, target.getStoredName(), target.info.ID)
+			}
+			if err == nil {
+				err = clearSetIDOnWrite(ctx, v.requireName(path).Require(checks), target.info).Commit(ctx, target.info.ID, replacement)
+			}
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {
 			return err

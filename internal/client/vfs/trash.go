@@ -73,7 +73,7 @@ func (v *Volume) ListTrash(ctx context.Context) (_ []TrashEntry, err error) {
 	}
 	// A failure leaves the remaining entries unchecked, so that an outage of storage servers does not prevent the listing.
 	_ = session.RunWithConcurrency(ctx, trashConcurrency, uncheckedIndices, func(ctx context.Context, index int) error {
-		err := v.tree.ProbeExtents(ctx, records[index].Info.ID)
+		err := v.tree.ProbeTrashRecord(ctx, records[index])
 		if entry := &entries[index]; errcode.IsDamage(err) || errors.Is(err, errcode.FileDeleted) {
 			entry.AreContentsLost, entry.Size, err = true, 0, nil
 		}
@@ -82,6 +82,17 @@ func (v *Volume) ListTrash(ctx context.Context) (_ []TrashEntry, err error) {
 	})
 	slices.Reverse(entries)
 	return entries, ctx.Err()
+}
+
+// AddTrashVersion is namespace.Tree.AddTrashVersion before a WriteFileIfUnchanged with expected. It ignores all but regular files.
+func (v *Volume) AddTrashVersion(ctx context.Context, path string, expected fs.FileInfo) (err error) {
+	defer wrapPathError(ctx, "keep the old contents of", path, &err)
+	target, err := v.resolveExisting(ctx, path, followSymlink)
+	if err != nil || !expected.Mode().IsRegular() {
+		return err
+	}
+	_, err = v.tree.AddTrashVersion(ctx, target.parent, target.getStoredName(), expected.(*fileInfo).info.ID)
+	return err
 }
 
 // wrapTrashError keeps the message of a NotFound or Exists, which names an ID or path that the caller may not know.

@@ -199,7 +199,7 @@ func TestTrashRestoreSkipsRollbackJournal(t *testing.T) {
 				f.putFile(name, "old")
 				time.Sleep(10 * time.Millisecond)
 			}
-			require.NoError(t, f.OverwriteFile(t.Context(), "/d/database", []byte("new")))
+			require.NoError(t, f.WriteFile(t.Context(), "/d/database", []byte("new"), 0o644))
 			time.Sleep(10 * time.Millisecond)
 		}
 		beginTransaction()

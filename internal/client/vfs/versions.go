@@ -155,7 +155,9 @@ func (v *Volume) addTrashVersions(ctx context.Context, filePath string, set *ver
 	paths, err := v.resolveTrashPaths(ctx, records)
 	for index := range paths {
 		if record := records[index]; isCandidate(record) && v.GetNameFolding().AreEqual(paths[index], directPath) {
-			set.addFile(record.Info).TrashID = record.ID
+			info := record.Info
+			info.ID = record.GetContentsID()
+			set.addFile(info).TrashID = record.ID
 		}
 	}
 	return err

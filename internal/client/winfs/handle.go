@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
@@ -21,9 +22,11 @@ const AppendOffset = math.MaxUint64
 
 // Handle is an open file, directory or named stream. It is safe for concurrent use.
 type Handle struct {
-	share *Share
-	node  *node
-	hold  *namespace.Handle
+	// overwriteTime is zero unless the open has overwritten the file.
+	overwriteTime time.Time
+	share         *Share
+	node          *node
+	hold          *namespace.Handle
 	// releaseVolume is set once the open has succeeded.
 	releaseVolume func()
 	access        Access
@@ -217,7 +220,12 @@ func (h *Handle) changeContents(ctx context.Context, rights Access, change func(
 		if err := h.setArchive(ctx, n); err != nil {
 			return err
 		}
-		return change(n)
+		err := change(n)
+		// The overwritten contents are in the trash. Once the servers know that, they evict from it instead of refusing.
+		if delay := namespace.TrashNoticeDelay - time.Since(h.overwriteTime); errors.Is(err, errcode.NoSpace) && delay > 0 && periodic.Sleep(ctx, delay) == nil {
+			err = change(n)
+		}
+		return err
 	})
 	if err == nil {
 		h.hasWrittenSinceFixedTime.Store(true)

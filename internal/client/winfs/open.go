@@ -237,13 +237,15 @@ func (o *opening) openContents(ctx context.Context, n *node) error {
 	return err
 }
 
-// overwriteFile copies the file to the trash, empties it, and replaces its attributes and streams.
-func (o *opening) overwriteFile(ctx context.Context, n *node) (err error) {
+// overwriteFile adds a version of the file to the trash, empties it, and replaces its attributes and streams.
+func (o *opening) overwriteFile(ctx context.Context, n *node) error {
 	if o.Action = Overwritten; o.Disposition == Supersede {
 		o.Action = Superseded
 	}
-	if err = o.volume.inodes.CopyToTrash(ctx, o.target.getParent(), o.target.getName(), o.target.info); err == nil {
-		err = o.Handle.contents.(fileContents).file.WithContext(ctx).Require(vfs.Checks{ResolveName: o.resolveID}).Truncate(0)
+	version, err := o.volume.inodes.AddTrashVersion(ctx, o.target.getParent(), o.target.getName(), n.id)
+	if err == nil {
+		o.Handle.overwriteTime = time.Now()
+		err = o.Handle.contents.(fileContents).file.WithContext(ctx).Require(vfs.Checks{ResolveName: o.resolveID, TrashVersion: version}).Truncate(0)
 	}
 	if errors.Is(err, content.ErrNameChanged) {
 		return errNameChanged

@@ -103,11 +103,11 @@ func (e *exchange) overwriteFile(body []byte, expected fs.FileInfo) error {
 	if err := e.checkPreconditions(); err != nil {
 		return err
 	}
-	if err := e.volume.CopyToTrash(e.ctx, e.path, expected); err != nil {
-		return err
-	}
 	if len(e.observed) == 0 {
 		return e.volume.OverwriteFile(e.ctx, e.path, body)
+	}
+	if err := e.volume.AddTrashVersion(e.ctx, e.path, expected); err != nil {
+		return err
 	}
 	return e.volume.WriteFileIfUnchanged(e.ctx, e.path, body, expected)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
-	"github.com/blindfs/blindfs/internal/server/storage"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -30,9 +29,7 @@ func (s *testServer) requireSaveInPlace(path string, request *http.Request) {
 }
 
 func TestPutInPlaceKeepsOldContentsInTrash(t *testing.T) {
-	// A simulated disk has no size, and a trash copy needs known space.
-	options := simcluster.Options{ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 512 << 20 }}
-	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
 		s.requireStatus(http.StatusCreated, "PUT", "/brief", "first")
 		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "second", "If-Match", s.getTag("/brief"))

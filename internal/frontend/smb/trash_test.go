@@ -12,14 +12,13 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestOverwriteKeepsOldContentsInTrash(t *testing.T) {
 	t.Parallel()
-	// A simulated disk has no size, and a trash copy needs known space.
-	options := simcluster.Options{ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 512 << 20 }}
-	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		alice, bob := startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob")
 		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
 		alice.writeFile("brief", "old")
@@ -59,5 +58,35 @@ func TestOverwriteSucceedsAtFullQuota(t *testing.T) {
 		require.NoError(t, file.Write(0, []byte(edited)))
 		require.NoError(t, file.Close())
 		require.Equal(t, edited, alice.readFile("brief"))
+		entries, err := openVolume(t, dialWithoutTimeout(cluster, "reader")).ListTrash(t.Context())
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+	})
+}
+
+// The cluster has no room for both versions, and no other trash.
+func TestOverwriteEvictsItsOldVersionForSpace(t *testing.T) {
+	t.Parallel()
+	longtest.SkipUnlessEnabled(t)
+	options := simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 32 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		const chunkCount, chunkSize = 18, 1 << 20
+		alice := startLaptop(t, cluster, "alice")
+		for _, letter := range []string{"o", "n"} {
+			time.Sleep(20 * time.Second) // The storage servers learn that the trash is empty.
+			file, err := alice.Open(winfs.OpenRequest{Path: "brief", Access: readWrite, Disposition: winfs.OverwriteIf})
+			require.NoError(t, err)
+			for index := range uint64(chunkCount) {
+				require.NoError(t, file.Write(index*chunkSize, []byte(strings.Repeat(letter, chunkSize))))
+			}
+			require.NoError(t, file.Close())
+		}
+		volume := openVolume(t, dialWithoutTimeout(cluster, "reader"))
+		contents, err := volume.ReadFile(t.Context(), "/brief")
+		require.NoError(t, err)
+		require.Equal(t, chunkCount*chunkSize, strings.Count(string(contents), "n"))
+		entries, err := volume.ListTrash(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, entries)
 	})
 }

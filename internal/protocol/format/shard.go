@@ -19,9 +19,20 @@ const (
 
 // NewFileIDAmong returns a random ID that each of shardCount shards is equally likely to hold.
 func NewFileIDAmong(initialShardCount, shardCount uint32) FileID {
-	id := NewFileID()
 	if index := rand.Uint32N(shardCount); index >= initialShardCount {
-		binary.BigEndian.PutUint64(id[:8], binary.BigEndian.Uint64(id[8:])*shardTagMultiplier+(shardTag<<8|uint64(index)))
+		return NewFileIDInShard(initialShardCount, index+1)
+	}
+	return NewFileID()
+}
+
+// NewFileIDInShard returns a random ID that shard holds.
+func NewFileIDInShard(initialShardCount, shard uint32) FileID {
+	id := NewFileID()
+	if shard > initialShardCount {
+		binary.BigEndian.PutUint64(id[:8], binary.BigEndian.Uint64(id[8:])*shardTagMultiplier+(shardTag<<8|uint64(shard-1)))
+	}
+	for GetFileShard(id, initialShardCount) != shard {
+		id = NewFileID()
 	}
 	return id
 }

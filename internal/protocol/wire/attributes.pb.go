@@ -47,8 +47,10 @@ type InodeAttributes struct {
 	// change of these attributes removes it.
 	DosChangeTime       *InodeAttributes_Time `protobuf:"bytes,13,opt,name=dos_change_time,json=dosChangeTime,proto3" json:"dos_change_time,omitempty"`
 	DosChangeGeneration uint64                `protobuf:"varint,14,opt,name=dos_change_generation,json=dosChangeGeneration,proto3" json:"dos_change_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Authenticates Inode.version_of. The generation is at least modify_generation.
+	VersionOf     []byte `protobuf:"bytes,15,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeAttributes) Reset() {
@@ -177,6 +179,13 @@ func (x *InodeAttributes) GetDosChangeGeneration() uint64 {
 		return x.DosChangeGeneration
 	}
 	return 0
+}
+
+func (x *InodeAttributes) GetVersionOf() []byte {
+	if x != nil {
+		return x.VersionOf
+	}
+	return nil
 }
 
 type ExtendedAttributes struct {
@@ -331,7 +340,7 @@ var File_attributes_proto protoreflect.FileDescriptor
 
 const file_attributes_proto_rawDesc = "" +
 	"\n" +
-	"\x10attributes.proto\x12\ablindfs\"\xa1\x05\n" +
+	"\x10attributes.proto\x12\ablindfs\"\xc0\x05\n" +
 	"\x0fInodeAttributes\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
@@ -350,7 +359,9 @@ const file_attributes_proto_rawDesc = "" +
 	"birth_time\x18\v \x01(\v2\x1d.blindfs.InodeAttributes.TimeR\tbirthTime\x12%\n" +
 	"\x0edos_attributes\x18\f \x01(\rR\rdosAttributes\x12E\n" +
 	"\x0fdos_change_time\x18\r \x01(\v2\x1d.blindfs.InodeAttributes.TimeR\rdosChangeTime\x122\n" +
-	"\x15dos_change_generation\x18\x0e \x01(\x04R\x13dosChangeGeneration\x1aK\n" +
+	"\x15dos_change_generation\x18\x0e \x01(\x04R\x13dosChangeGeneration\x12\x1d\n" +
+	"\n" +
+	"version_of\x18\x0f \x01(\fR\tversionOf\x1aK\n" +
 	"\x04Time\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\x92\x01\n" +

@@ -710,9 +710,11 @@ func (x *LookupResponse) GetNewestExtentGeneration() uint64 {
 
 // PinID is the session and sequence of the operation that created a pin.
 type PinID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Sequence      uint64                 `protobuf:"fixed64,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Session  uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Sequence uint64                 `protobuf:"fixed64,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In a lookup: the PinRequest.trash_version of the pin. session is then 0, and sequence is the pinned generation.
+	TrashVersion  []byte `protobuf:"bytes,190,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,13 +763,23 @@ func (x *PinID) GetSequence() uint64 {
 	return 0
 }
 
+func (x *PinID) GetTrashVersion() []byte {
+	if x != nil {
+		return x.TrashVersion
+	}
+	return nil
+}
+
 // PinRequest keeps the current generation readable until Unpin or the end of the session, even if
 // the file is deleted. The reply is that generation's FileState.
 type PinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Operation     *OperationID           `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	File      []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Operation *OperationID           `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	// An unused file ID of the same shard. The pin then belongs to contents with that ID, which the request creates, and ends
+	// with them. See FileRecord.version_of. It needs the writer role and feature level 4.
+	TrashVersion  []byte `protobuf:"bytes,190,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +831,13 @@ func (x *PinRequest) GetFile() []byte {
 func (x *PinRequest) GetOperation() *OperationID {
 	if x != nil {
 		return x.Operation
+	}
+	return nil
+}
+
+func (x *PinRequest) GetTrashVersion() []byte {
+	if x != nil {
+		return x.TrashVersion
 	}
 	return nil
 }
@@ -947,7 +966,10 @@ type CommitRequest struct {
 	// Set only by the shard's leader, from feature level 3 on. The commit updates FileState.writer_session.
 	RecordWriter bool `protobuf:"varint,23,opt,name=record_writer,json=recordWriter,proto3" json:"record_writer,omitempty"`
 	// Allows a reseal of trashed contents. It needs feature level 3 and the administrator role.
-	AllowTrashed  bool `protobuf:"varint,88,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
+	AllowTrashed bool `protobuf:"varint,88,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
+	// A PinRequest.trash_version of this file and session. Its pin moves to the generation that the commit overwrites, so that it
+	// includes the commits of others since. It needs feature level 4.
+	TrashVersion  []byte `protobuf:"bytes,190,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1191,13 @@ func (x *CommitRequest) GetAllowTrashed() bool {
 		return x.AllowTrashed
 	}
 	return false
+}
+
+func (x *CommitRequest) GetTrashVersion() []byte {
+	if x != nil {
+		return x.TrashVersion
+	}
+	return nil
 }
 
 // LockCheck names the copy of a file's lock table in which a writer has found no lock on its bytes.
@@ -2295,19 +2324,21 @@ const file_file_proto_rawDesc = "" +
 	"\aextents\x18\x02 \x03(\v2\x0f.blindfs.ExtentR\aextents\x12,\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x14.blindfs.SealedBlockR\x06blocks\x12%\n" +
 	"\x0erelay_declined\x18\x04 \x01(\bR\rrelayDeclined\x128\n" +
-	"\x18newest_extent_generation\x18\x05 \x01(\x04R\x16newestExtentGeneration\"=\n" +
+	"\x18newest_extent_generation\x18\x05 \x01(\x04R\x16newestExtentGeneration\"c\n" +
 	"\x05PinID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x06R\bsequence\"l\n" +
+	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12$\n" +
+	"\rtrash_version\x18\xbe\x01 \x01(\fR\ftrashVersion\"\x92\x01\n" +
 	"\n" +
 	"PinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
-	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\"\\\n" +
+	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12$\n" +
+	"\rtrash_version\x18\xbe\x01 \x01(\fR\ftrashVersion\"\\\n" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xf8\b\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x9e\t\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2339,7 +2370,8 @@ const file_file_proto_rawDesc = "" +
 	"\x13required_generation\x18K \x01(\x04R\x12requiredGeneration\x12*\n" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +
-	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\"g\n" +
+	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\x12$\n" +
+	"\rtrash_version\x18\xbe\x01 \x01(\fR\ftrashVersion\"g\n" +
 	"\tLockCheck\x12)\n" +
 	"\x10observed_version\x18\x01 \x01(\x04R\x0fobservedVersion\x12/\n" +
 	"\x13includes_tombstones\x18\x02 \x01(\bR\x12includesTombstones\"#\n" +

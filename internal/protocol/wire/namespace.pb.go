@@ -163,6 +163,8 @@ type Inode struct {
 	// last lost a name other than by its own rename. Backups store neither.
 	RenamedParent []byte `protobuf:"bytes,150,opt,name=renamed_parent,json=renamedParent,proto3" json:"renamed_parent,omitempty"`
 	RemovalIndex  uint64 `protobuf:"varint,151,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	// FileRecord.version_of. Such an inode is always TRASHED, and never has a name.
+	VersionOf []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
 	// The remaining fields are for directories.
 	Parent            []byte `protobuf:"bytes,10,opt,name=parent,proto3" json:"parent,omitempty"`
 	EntryCount        uint64 `protobuf:"varint,11,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
@@ -339,6 +341,13 @@ func (x *Inode) GetRemovalIndex() uint64 {
 		return x.RemovalIndex
 	}
 	return 0
+}
+
+func (x *Inode) GetVersionOf() []byte {
+	if x != nil {
+		return x.VersionOf
+	}
+	return nil
 }
 
 func (x *Inode) GetParent() []byte {
@@ -1886,7 +1895,7 @@ type NamespaceCommand struct {
 	Author *FileAuditDevice `protobuf:"bytes,90,opt,name=author,proto3" json:"author,omitempty"`
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
 	UntrashedVersion uint64 `protobuf:"varint,84,opt,name=untrashed_version,json=untrashedVersion,proto3" json:"untrashed_version,omitempty"`
-	// With purge_trash: the number of initial shards.
+	// With purge_trash, and with a change that names a trash record or version_of: the number of initial shards.
 	ShardCount    uint32 `protobuf:"varint,85,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2551,9 +2560,14 @@ type ChangeNamespaceRequest_Create struct {
 	// From feature level 2 on: the contents were committed in advance, so a recovery can keep them and lose every write.
 	IsFromSpare bool `protobuf:"varint,70,opt,name=is_from_spare,json=isFromSpare,proto3" json:"is_from_spare,omitempty"`
 	// From feature level 3 on: the session also holds an inode with a name, unless that exceeds the limit on holds.
-	IsHeld        bool `protobuf:"varint,7,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsHeld bool `protobuf:"varint,7,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// Sets Inode.version_of. The entry of key must have that child, and stays. The new FILE gets a trash record as if the
+	// child had replaced it. It needs feature level 4.
+	VersionOf []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
+	// Only with version_of, and optional.
+	SealedExtendedAttributes []byte `protobuf:"bytes,191,opt,name=sealed_extended_attributes,json=sealedExtendedAttributes,proto3" json:"sealed_extended_attributes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
@@ -2642,17 +2656,29 @@ func (x *ChangeNamespaceRequest_Create) GetIsHeld() bool {
 	return false
 }
 
+func (x *ChangeNamespaceRequest_Create) GetVersionOf() []byte {
+	if x != nil {
+		return x.VersionOf
+	}
+	return nil
+}
+
+func (x *ChangeNamespaceRequest_Create) GetSealedExtendedAttributes() []byte {
+	if x != nil {
+		return x.SealedExtendedAttributes
+	}
+	return nil
+}
+
 // Link adds a name to an inode that is not a directory.
 type ChangeNamespaceRequest_Link struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     *EntryKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value   *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Replace bool                   `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
-	// If not 0, the link restores this trash record, whose child may be a directory. It needs feature level 3.
-	TrashId uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
-	// The entry must exist, and stays. The child, a FILE that has never had a name, gets a trash record as if the entry's
-	// child had replaced it. It needs feature level 4.
-	IsTrashCopy   bool `protobuf:"varint,140,opt,name=is_trash_copy,json=isTrashCopy,proto3" json:"is_trash_copy,omitempty"`
+	// If not 0, the link restores this trash record, whose child may be a directory. It needs feature level 3. If that child
+	// has version_of, value has a copy of it, which is a FILE that has never had a name.
+	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,13 +2739,6 @@ func (x *ChangeNamespaceRequest_Link) GetTrashId() uint64 {
 		return x.TrashId
 	}
 	return 0
-}
-
-func (x *ChangeNamespaceRequest_Link) GetIsTrashCopy() bool {
-	if x != nil {
-		return x.IsTrashCopy
-	}
-	return false
 }
 
 type ChangeNamespaceRequest_Remove struct {
@@ -2869,7 +2888,8 @@ type ChangeNamespaceRequest_ResealName struct {
 	Value *EntryValue            `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If set, the change also does nothing unless the entry has this sealed name. It needs feature level 3.
 	PreviousSealedName []byte `protobuf:"bytes,3,opt,name=previous_sealed_name,json=previousSealedName,proto3" json:"previous_sealed_name,omitempty"`
-	// If not 0, the name is that of this trash record. It needs feature level 3 and the administrator role.
+	// If not 0, the name is that of this trash record. It needs feature level 3 and the administrator role. If the record's
+	// child has version_of, value may have a copy as for a link, which then replaces it.
 	TrashId       uint64 `protobuf:"varint,80,opt,name=trash_id,json=trashId,proto3" json:"trash_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3255,7 +3275,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\x89\t\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xa9\t\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3281,7 +3301,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12+\n" +
 	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x12&\n" +
 	"\x0erenamed_parent\x18\x96\x01 \x01(\fR\rrenamedParent\x12$\n" +
-	"\rremoval_index\x18\x97\x01 \x01(\x04R\fremovalIndex\x12\x16\n" +
+	"\rremoval_index\x18\x97\x01 \x01(\x04R\fremovalIndex\x12\x1e\n" +
+	"\n" +
+	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\x12\x16\n" +
 	"\x06parent\x18\n" +
 	" \x01(\fR\x06parent\x12\x1f\n" +
 	"\ventry_count\x18\v \x01(\x04R\n" +
@@ -3373,7 +3395,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x15ListDirectoryResponse\x12(\n" +
 	"\x05views\x18\x01 \x03(\v2\x12.blindfs.InodeViewR\x05views\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\x9b\x0f\n" +
+	"\tdirectory\x18( \x01(\v2\x0e.blindfs.InodeR\tdirectory\"\xd5\x0f\n" +
 	"\x16ChangeNamespaceRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1b\n" +
@@ -3391,7 +3413,7 @@ const file_namespace_proto_rawDesc = "" +
 	"conditions\x125\n" +
 	"\n" +
 	"own_leases\x18( \x01(\v2\x16.blindfs.OwnReadLeasesR\townLeases\x12N\n" +
-	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\x94\x02\n" +
+	"\x14required_generations\x18P \x03(\v2\x1b.blindfs.RequiredGenerationR\x13requiredGenerations\x1a\xf3\x02\n" +
 	"\x06Create\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12+\n" +
@@ -3402,13 +3424,15 @@ const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"hold_token\x18\x06 \x01(\x06R\tholdToken\x12\"\n" +
 	"\ris_from_spare\x18F \x01(\bR\visFromSpare\x12\x17\n" +
-	"\ais_held\x18\a \x01(\bR\x06isHeld\x1a\xb0\x01\n" +
+	"\ais_held\x18\a \x01(\bR\x06isHeld\x12\x1e\n" +
+	"\n" +
+	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\x12=\n" +
+	"\x1asealed_extended_attributes\x18\xbf\x01 \x01(\fR\x18sealedExtendedAttributes\x1a\x8b\x01\n" +
 	"\x04Link\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.blindfs.EntryValueR\x05value\x12\x18\n" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x19\n" +
-	"\btrash_id\x18P \x01(\x04R\atrashId\x12#\n" +
-	"\ris_trash_copy\x18\x8c\x01 \x01(\bR\visTrashCopy\x1aK\n" +
+	"\btrash_id\x18P \x01(\x04R\atrashId\x1aK\n" +
 	"\x06Remove\x12#\n" +
 	"\x03key\x18\x01 \x01(\v2\x11.blindfs.EntryKeyR\x03key\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x1a\xac\x02\n" +

@@ -50,6 +50,15 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionOf) > 0 {
+		i -= len(m.VersionOf)
+		copy(dAtA[i:], m.VersionOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionOf)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RemovalIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalIndex))
 		i--
@@ -1108,6 +1117,24 @@ func (m *ChangeNamespaceRequest_Create) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SealedExtendedAttributes) > 0 {
+		i -= len(m.SealedExtendedAttributes)
+		copy(dAtA[i:], m.SealedExtendedAttributes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedExtendedAttributes)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.VersionOf) > 0 {
+		i -= len(m.VersionOf)
+		copy(dAtA[i:], m.VersionOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionOf)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.IsFromSpare {
 		i--
 		if m.IsFromSpare {
@@ -1204,18 +1231,6 @@ func (m *ChangeNamespaceRequest_Link) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsTrashCopy {
-		i--
-		if m.IsTrashCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.TrashId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashId))
@@ -3096,6 +3111,10 @@ func (m *Inode) SizeVT() (n int) {
 	if m.RemovalIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalIndex))
 	}
+	l = len(m.VersionOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3455,6 +3474,14 @@ func (m *ChangeNamespaceRequest_Create) SizeVT() (n int) {
 	if m.IsFromSpare {
 		n += 3
 	}
+	l = len(m.VersionOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SealedExtendedAttributes)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3478,9 +3505,6 @@ func (m *ChangeNamespaceRequest_Link) SizeVT() (n int) {
 	}
 	if m.TrashId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashId))
-	}
-	if m.IsTrashCopy {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4787,6 +4811,37 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionOf", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionOf = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7071,6 +7126,68 @@ func (m *ChangeNamespaceRequest_Create) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFromSpare = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionOf", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionOf = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 191:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedExtendedAttributes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedExtendedAttributes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7233,26 +7350,6 @@ func (m *ChangeNamespaceRequest_Link) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 140:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTrashCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTrashCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,8 +64,10 @@ type FileRecord struct {
 	GenerationBase uint64 `protobuf:"varint,100,opt,name=generation_base,json=generationBase,proto3" json:"generation_base,omitempty"`
 	// An import has mapped a block version that a retained extent has too.
 	HasSharedVersions bool `protobuf:"varint,101,opt,name=has_shared_versions,json=hasSharedVersions,proto3" json:"has_shared_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The record has no blocks and is always trashed. state is a copy from this other file, and pins that generation of it.
+	VersionOf     []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -243,6 +245,13 @@ func (x *FileRecord) GetHasSharedVersions() bool {
 		return x.HasSharedVersions
 	}
 	return false
+}
+
+func (x *FileRecord) GetVersionOf() []byte {
+	if x != nil {
+		return x.VersionOf
+	}
+	return nil
 }
 
 // GenerationRange includes both ends.
@@ -1009,7 +1018,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\x8a\a\n" +
+	"file.proto\"\xaa\a\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -1036,7 +1045,9 @@ const file_shard_proto_rawDesc = "" +
 	"is_trashed\x18P \x01(\bR\tisTrashed\x12#\n" +
 	"\rtrash_version\x18Q \x01(\x04R\ftrashVersion\x12'\n" +
 	"\x0fgeneration_base\x18d \x01(\x04R\x0egenerationBase\x12.\n" +
-	"\x13has_shared_versions\x18e \x01(\bR\x11hasSharedVersions\";\n" +
+	"\x13has_shared_versions\x18e \x01(\bR\x11hasSharedVersions\x12\x1e\n" +
+	"\n" +
+	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\";\n" +
 	"\x0fGenerationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +

@@ -48,6 +48,15 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionOf) > 0 {
+		i -= len(m.VersionOf)
+		copy(dAtA[i:], m.VersionOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VersionOf)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.FirstUncountedGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncountedGeneration))
 		i--
@@ -1005,6 +1014,10 @@ func (m *FileRecord) SizeVT() (n int) {
 	if m.FirstUncountedGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUncountedGeneration))
 	}
+	l = len(m.VersionOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1756,6 +1769,37 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionOf", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionOf = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

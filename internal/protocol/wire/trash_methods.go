@@ -23,6 +23,9 @@ var (
 // MaxPurgedRecords is the number of records that one PurgeTrashRequest erases.
 const MaxPurgedRecords = 8192
 
+// MaxTrashVersions is the number of versions of one file that the trash keeps. Each is a pin, of which a file has a limited number.
+const MaxTrashVersions = 1024
+
 // GetRetention returns RetentionSeconds as a duration.
 func (p *TrashPolicy) GetRetention() time.Duration {
 	return time.Duration(p.GetRetentionSeconds()) * time.Second

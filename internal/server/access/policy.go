@@ -280,7 +280,11 @@ func listRules() []rule {
 			return RequireRole(reader, r.Range.GetVolume())
 		}),
 		newRule(wire.Pin, func(r *wire.PinRequest) Requirement {
-			return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession())
+			role := reader
+			if len(r.TrashVersion) > 0 {
+				role = writer
+			}
+			return RequireRole(role, r.Volume).WithSession(r.Operation.GetSession())
 		}),
 		newRule(wire.Unpin, func(r *wire.UnpinRequest) Requirement {
 			return RequireRole(reader, r.Volume).WithSession(r.Pin.GetSession()).markRelease()

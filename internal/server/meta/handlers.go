@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta/cluster"
@@ -57,6 +58,11 @@ func (s *Server) handlePin(ctx context.Context, _ rpc.Peer, request *wire.PinReq
 	}
 	if err := session.Validate(request.Operation); err != nil {
 		return nil, err
+	}
+	if len(request.TrashVersion) > 0 {
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
+			return nil, err
+		}
 	}
 	state, err := proposeCommand[wire.FileState](ctx, target, kindPin, request)
 	if err != nil {

@@ -34,7 +34,7 @@ func (s *Server) handleLookup(call rpc.Call[wire.LookupResponse], request *wire.
 				return
 			}
 			call.RunOnWorker(func(ctx context.Context) (*wire.LookupResponse, error) {
-				if request.Snapshot == 0 && !request.AllowIncomplete {
+				if request.Snapshot == 0 && !request.AllowIncomplete && len(request.Pin.GetTrashVersion()) == 0 {
 					if err := s.checkRecoveredFile(ctx, target, request.Volume, request.File); err != nil {
 						return nil, err
 					}

@@ -61,7 +61,7 @@ func (s *State) nameDamage(ctx context.Context, volumes checkedVolumes) (isCompl
 		s.DamagedFiles = append(s.DamagedFiles, string(found))
 	}
 	filesByVolume := map[uint64][]string{}
-	trashIDs, err := s.findTrashIDs(ctx, volumes)
+	trashRecords, err := s.findTrashRecords(ctx, volumes)
 	if s.DamagedTrashEntries = nil; err != nil {
 		return false, err
 	}
@@ -80,13 +80,20 @@ func (s *State) nameDamage(ctx context.Context, volumes checkedVolumes) (isCompl
 		if err != nil {
 			return false, err
 		}
-		for _, trashID := range trashIDs[file] {
-			if isDamaged {
-				s.DamagedTrashEntries = append(s.DamagedTrashEntries, fmt.Sprintf("%s:%d", volumes[id].name, trashID))
+		isTrashed := false
+		for _, record := range trashRecords[file] {
+			isEntryDamaged := isDamaged
+			if record.Version == nil {
+				isTrashed = true
+			} else if isEntryDamaged, err = isVersionDamaged(ctx, record, lost); err != nil {
+				return false, err
+			}
+			if isEntryDamaged {
+				s.DamagedTrashEntries = append(s.DamagedTrashEntries, fmt.Sprintf("%s:%d", volumes[id].name, record.ID))
 			}
 		}
 		if linkCount == 0 {
-			if isDamaged && len(trashIDs[file]) == 0 {
+			if isDamaged && !isTrashed {
 				s.UnnamedFileCount++
 			}
 			continue
@@ -110,9 +117,21 @@ func (s *State) nameDamage(ctx context.Context, volumes checkedVolumes) (isCompl
 	return isComplete, nil
 }
 
-// findTrashIDs returns the IDs of the trash entries of each of the report's LostFiles.
-func (s *State) findTrashIDs(ctx context.Context, volumes checkedVolumes) (map[string][]uint64, error) {
-	ids, isListed := map[string][]uint64{}, map[*client.Volume]bool{nil: true}
+// isVersionDamaged reports whether the Version of record has a lost block.
+func isVersionDamaged(ctx context.Context, record *namespace.TrashRecord, lost *fsck.LostFile) (isDamaged bool, err error) {
+	for index := 0; index < len(lost.Runs) && !isDamaged && err == nil; index++ {
+		run := lost.Runs[index]
+		isDamaged, err = record.Version.ReferencesVersion(ctx, &wire.BlockRange{FirstBlock: run.FirstBlock, BlockCount: run.BlockCount}, run.WriteID)
+	}
+	if isRemoved(err) {
+		return false, nil
+	}
+	return isDamaged, err
+}
+
+// findTrashRecords returns the trash entries of each of the report's LostFiles, including its old versions.
+func (s *State) findTrashRecords(ctx context.Context, volumes checkedVolumes) (map[string][]*namespace.TrashRecord, error) {
+	recordsByFile, isListed := map[string][]*namespace.TrashRecord{}, map[*client.Volume]bool{nil: true}
 	for _, lost := range s.Blocks.Report.LostFiles {
 		volume := volumes[uint64(lost.Volume)].opened
 		if isListed[volume] {
@@ -124,12 +143,12 @@ func (s *State) findTrashIDs(ctx context.Context, volumes checkedVolumes) (map[s
 			return nil, err
 		}
 		for _, record := range records {
-			if file := record.Info.ID.String(); s.Blocks.Report.LostFiles[file] != nil {
-				ids[file] = append(ids[file], record.ID)
+			if file := record.GetContentsID().String(); s.Blocks.Report.LostFiles[file] != nil {
+				recordsByFile[file] = append(recordsByFile[file], record)
 			}
 		}
 	}
-	return ids, nil
+	return recordsByFile, nil
 }
 
 // listCurrentPaths returns the found paths that still lead to file.

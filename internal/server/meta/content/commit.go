@@ -73,6 +73,9 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 		return nil, err
 	}
 	e.preserveState(&fence)
+	if len(request.TrashVersion) > 0 {
+		e.advanceTrashVersion(request)
+	}
 	e.skipLostGenerations()
 	e.startRetainedIndex(request)
 	e.applyCommit(request)

@@ -53,6 +53,7 @@ func (b *Batch) deleteFile(key FileKey) {
 		return
 	}
 	state, fence := e.record.State, LoadVolumeFence(b.tx, key.Volume)
+	e.releaseTrashVersion()
 	e.preserveState(&fence)
 	e.truncateBlocks(0, state.Generation+1)
 	e.recordResize(0)

@@ -29,7 +29,7 @@
 //	0x11 group file block              the page that starts at block
 //	0x11 group file block died offset  a retained extent of that page, removed by generation died
 //	0x12 file died block               the same extent and its wire.Change_Kind, in release order; one more byte if 0x3d counts it
-//	0x13 file                          the pinned generations, ascending, one for each pin and each version of package snapshot
+//	0x13 file                          the pinned generations, ascending, one for each pin, trash version and version of package snapshot
 //	0x14 session file sequence         a pin's wire.FileState
 //	0x15 session file                  a creation that no directory is known to link
 //	0x16 file                          wire.SweepRecord

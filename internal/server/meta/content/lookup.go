@@ -40,6 +40,16 @@ func (s Shard) Lookup(reader kv.Reader, request *wire.LookupRequest) (*wire.Look
 		}
 		return f.readMap(f.record.State, request.Ranges), nil
 	}
+	if len(pin.TrashVersion) > 0 {
+		state, err := loadTrashVersion(reader, key, pin.TrashVersion)
+		if err != nil {
+			return nil, err
+		}
+		if state.Generation != pin.Sequence {
+			return nil, errcode.New(errcode.FileDeleted, "the trash version has generation %d of file %s instead of %d", state.Generation, key.File, pin.Sequence)
+		}
+		return f.readMap(state, request.Ranges), nil
+	}
 	state := loadPin(reader, key, pin)
 	if state == nil || session.IsExpired(reader, pin.Session) {
 		return nil, errcode.New(errcode.SessionExpired, "session %d has no pin %d on file %s", pin.Session, pin.Sequence, key.File)

@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -26,6 +27,9 @@ func (b *Batch) Pin(request *wire.PinRequest) (*wire.FileState, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(request.TrashVersion) > 0 {
+		return b.createTrashVersion(key, request, duplicate)
+	}
 	pinned := loadPin(b.tx, key, &wire.PinID{Session: operation.Session, Sequence: operation.Sequence})
 	switch {
 	case duplicate && pinned != nil:
@@ -36,22 +40,27 @@ func (b *Batch) Pin(request *wire.PinRequest) (*wire.FileState, error) {
 		return nil, newInvalidError("session %d has used sequence %d in two slots", operation.Session, operation.Sequence)
 	}
 	e := b.editFile(key)
-	if err := e.checkComplete(); err != nil {
-		return nil, err
-	}
-	state, generations := e.record.State, e.getPinnedGenerations()
-	if len(generations) >= maxPinCount {
-		return nil, errcode.New(errcode.Overloaded, "file %s has %d pins, which is the limit", key.File, len(generations))
-	}
-	if err := session.CheckUsage(b.tx, request.Volume, session.RecordBytes); err != nil {
+	if err := cmp.Or(e.checkPinnable(), session.CheckUsage(b.tx, request.Volume, session.RecordBytes)); err != nil {
 		return nil, err
 	}
 	session.AddUsage(b.tx, request.Volume, session.RecordBytes)
-	e.setPinnedGenerations(append(generations, state.Generation))
-	e.save()
+	state := e.pinCurrentGeneration()
 	b.tx.Set(makePinKey(operation.Session, key, operation.Sequence), wire.MustMarshal(state))
 	session.Record(b.tx, operation, nil)
 	return state, nil
+}
+
+func (e *editor) checkPinnable() error {
+	if count := len(e.getPinnedGenerations()); count >= maxPinCount {
+		return cmp.Or[error](e.checkComplete(), errcode.New(errcode.Overloaded, "file %s has %d pins, which is the limit", e.key.File, count))
+	}
+	return e.checkComplete()
+}
+
+func (e *editor) pinCurrentGeneration() *wire.FileState {
+	e.setPinnedGenerations(append(e.getPinnedGenerations(), e.record.State.Generation))
+	e.save()
+	return e.record.State
 }
 
 // Unpin releases a pin, if it exists. A later Sweep drops the extents that only it covered.
@@ -72,7 +81,7 @@ func (b *Batch) Unpin(request *wire.UnpinRequest) error {
 	return nil
 }
 
-// unpinGeneration limits the release only for a snapshot, because replicas of the first release also apply Unpin.
+// unpinGeneration limits the release only for a snapshot or trash version, because replicas of the first release also apply Unpin.
 func (e *editor) unpinGeneration(generation uint64, isSnapshot bool) {
 	generations := e.getPinnedGenerations()
 	if index, found := slices.BinarySearch(generations, generation); found {

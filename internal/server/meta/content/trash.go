@@ -15,8 +15,8 @@ func GetTrashMark(reader kv.Reader, key FileKey) *wire.TrashMark {
 	return &wire.TrashMark{FileKey: key.Encode(), IsTrashed: record.IsTrashed, Version: record.TrashVersion}
 }
 
-// MarkTrash ignores an outdated mark, and a file that does not exist. It fails with a ShareError if the file's return to
-// the quota does not fit.
+// MarkTrash ignores an outdated mark, a trash version, and a file that does not exist. It fails with a ShareError if the
+// file's return to the quota does not fit.
 func (b *Batch) MarkTrash(command *wire.MarkTrashCommand) error {
 	mark := command.Mark
 	keys, err := ParseFileKeys([][]byte{mark.GetFileKey()})
@@ -25,7 +25,7 @@ func (b *Batch) MarkTrash(command *wire.MarkTrashCommand) error {
 	}
 	e := b.editFile(keys[0])
 	record := e.record
-	if record.State == nil || record.Deleted || mark.Version < record.TrashVersion || mark.Version == record.TrashVersion && mark.IsTrashed {
+	if record.State == nil || record.Deleted || len(record.VersionOf) > 0 || mark.Version < record.TrashVersion || mark.Version == record.TrashVersion && mark.IsTrashed {
 		return nil
 	}
 	switch blockCount := record.State.BlockCount; {
@@ -46,7 +46,7 @@ func (b *Batch) MarkTrash(command *wire.MarkTrashCommand) error {
 }
 
 func (f *file) checkNotTrashed(request *wire.CommitRequest) error {
-	if f.record.IsTrashed && (!request.Reseal || !request.AllowTrashed) {
+	if f.record.IsTrashed && (!request.Reseal || !request.AllowTrashed || len(f.record.VersionOf) > 0) {
 		return errcode.New(errcode.FileDeleted, "file %s is in the trash of volume %#x", f.key.File, f.key.Volume)
 	}
 	return nil

@@ -88,6 +88,9 @@ func ValidateCommit(request *wire.CommitRequest) (FileKey, error) {
 	if err := validateHole(request); err != nil {
 		return key, err
 	}
+	if size := len(request.TrashVersion); size != 0 && size != format.IDSize {
+		return key, newInvalidError("trash_version has %d bytes, expected 0 or %d", size, format.IDSize)
+	}
 	for _, version := range request.ReadSet {
 		if size := len(version.WriteId); size != 0 && size != format.IDSize {
 			return key, newInvalidError("read_set write ID of block %d has %d bytes, expected 0 or %d", version.BlockIndex, size, format.IDSize)

@@ -141,11 +141,10 @@ func (t treeWriter) executeChange(request *wire.ChangeNamespaceRequest) (*wire.I
 	switch {
 	case request.GetLink().GetTrashId() != 0:
 		return t.restoreTrashRecord(request.GetLink())
-	case request.GetLink().GetIsTrashCopy():
-		return t.addTrashCopy(request.GetLink())
+	case len(request.GetCreate().GetVersionOf()) > 0:
+		return t.createTrashVersion(request.GetCreate())
 	case request.GetResealName().GetTrashId() != 0:
-		t.resealTrashRecord(request.GetResealName())
-		return nil, nil
+		return nil, t.resealTrashRecord(request.GetResealName())
 	case request.GetResealName() != nil:
 		t.resealName(request.GetResealName())
 		return nil, nil

@@ -32,18 +32,7 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		}
 	}
 
-	now := t.entry.Time.UnixNano()
-	inode := &wire.Inode{
-		Type:         create.Type,
-		Linkable:     true,
-		Attributes:   &wire.VersionedValue{Version: 1, Sealed: create.SealedAttributes},
-		CreateTimeNs: now,
-		ChangeTimeNs: now,
-		ChangeIndex:  t.getChangeIndex(),
-		ModifyTimeNs: now,
-		Generation:   1,
-		IsFromSpare:  create.IsFromSpare,
-	}
+	inode := t.newInode(create)
 	if create.Key != nil {
 		t.storeEntry(create.Key, &wire.EntryValue{Child: create.File, SealedName: create.SealedName}, parent, inode)
 		t.storeChangedDirectory(format.FileID(create.Key.Parent), parent)
@@ -56,6 +45,21 @@ func (t treeWriter) createInode(create *wire.ChangeNamespaceRequest_Create, sess
 		inode = t.findInode(file)
 	}
 	return &wire.InodeView{File: create.File, Inode: inode}, nil
+}
+
+func (t treeWriter) newInode(create *wire.ChangeNamespaceRequest_Create) *wire.Inode {
+	now := t.entry.Time.UnixNano()
+	return &wire.Inode{
+		Type:         create.Type,
+		Linkable:     true,
+		Attributes:   &wire.VersionedValue{Version: 1, Sealed: create.SealedAttributes},
+		CreateTimeNs: now,
+		ChangeTimeNs: now,
+		ChangeIndex:  t.getChangeIndex(),
+		ModifyTimeNs: now,
+		Generation:   1,
+		IsFromSpare:  create.IsFromSpare,
+	}
 }
 
 // getParentOfUnusedName returns the directory of key, and fails if that has such an entry.

@@ -48,13 +48,10 @@ func (t treeWriter) listAuditRecords() (records []auditRecord) {
 	}
 	switch change := t.command.GetChange().Change.(type) {
 	case *wire.ChangeNamespaceRequest_Create_:
-		if change.Create.Key != nil {
+		if change.Create.Key != nil && len(change.Create.VersionOf) == 0 {
 			addFile(wire.FileAuditRecord_CREATE, change.Create.File)
 		}
 	case *wire.ChangeNamespaceRequest_Link_:
-		if key, value := change.Link.Key, change.Link.Value; change.Link.IsTrashCopy {
-			return []auditRecord{{&wire.FileAuditRecord{File: value.Child, Action: wire.FileAuditRecord_REMOVE, Parent: key.Parent, SealedName: value.SealedName}, key.NameHash}}
-		}
 		addEntry(wire.FileAuditRecord_REMOVE, change.Link.Key, change.Link.Value.Child)
 		addFile(wire.FileAuditRecord_CREATE, change.Link.Value.Child)
 	case *wire.ChangeNamespaceRequest_Remove_:

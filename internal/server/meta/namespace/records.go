@@ -40,6 +40,7 @@ const (
 	prefixTrashSummary                     // volume -> wire.TrashSummary
 	prefixTrashBlocks                      // -> the sum of the summaries' reclaimable block counts
 	prefixTrashSnapshot                    // volume, Inode.trash_snapshot -> the sum of those inodes' block counts
+	prefixTrashVersion                     // address of Inode.version_of, ID of the version's trash record -> empty
 )
 
 // address identifies an inode within a shard.

@@ -102,25 +102,6 @@ func (t treeWriter) addTrashRecord(parent []byte, child *wire.InodeView, isRepla
 	storeInode(t.tx, address{t.volume, format.FileID(child.File)}, child.Inode)
 }
 
-// addTrashCopy keeps a copy of the contents that are about to be overwritten in the child of an entry.
-func (t treeWriter) addTrashCopy(link *wire.ChangeNamespaceRequest_Link) (*wire.InodeView, error) {
-	file := format.FileID(link.Value.Child)
-	inode, err := t.getInode(file)
-	if err == nil {
-		_, err = t.getEntry(link.Key)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if inode.Type != wire.Inode_FILE || !inode.Linkable {
-		return nil, errcode.New(errcode.InvalidArgument, "link has is_trash_copy, but inode %s is no regular file or has had a name", file)
-	}
-	inode.Linkable = false
-	t.storeChangedInode(file, inode)
-	t.addTrashRecord(link.Key.Parent, &wire.InodeView{File: file[:], Inode: inode, SealedName: link.Value.SealedName}, true)
-	return &wire.InodeView{File: file[:], Inode: inode}, nil
-}
-
 // deleteTrashRecord ignores a record that does not exist. A TRASHED inode has had its grace period, so it is
 // reclaimed with its last record.
 func (t treeWriter) deleteTrashRecord(id uint64) {
@@ -132,6 +113,14 @@ func (t treeWriter) deleteTrashRecord(id uint64) {
 	summary := t.loadTrashSummary()
 	summary.RecordCount--
 	t.storeTrashSummary(summary)
+	t.releaseTrashChild(id, file, inode)
+}
+
+// releaseTrashChild ends the reference of a record to its child.
+func (t treeWriter) releaseTrashChild(id uint64, file format.FileID, inode *wire.Inode) {
+	if isTrashVersion(inode) {
+		t.tx.Delete(t.encodeTrashVersionKey(inode.VersionOf, id))
+	}
 	if inode.TrashCount--; inode.TrashCount == 0 {
 		t.setTrashBlockCount(inode, 0)
 	}
@@ -167,9 +156,9 @@ func (t treeWriter) recordTrashedContents(file format.FileID, version, blockCoun
 	}
 }
 
-// mayHaveMarkedContents accepts nil.
+// mayHaveMarkedContents accepts nil. The mark of a trash version never changes.
 func mayHaveMarkedContents(inode *wire.Inode) bool {
-	return inode.GetType() == wire.Inode_FILE && inode.TrashState != wire.Inode_NOT_TRASHED
+	return inode.GetType() == wire.Inode_FILE && !isTrashVersion(inode) && inode.TrashState != wire.Inode_NOT_TRASHED
 }
 
 // beginRestore returns the mark that the contents need before the link, or nil if they need none.
@@ -203,6 +192,9 @@ func (t treeWriter) checkUntrashed(link *wire.ChangeNamespaceRequest_Link) error
 
 func (t treeWriter) restoreTrashRecord(link *wire.ChangeNamespaceRequest_Link) (*wire.InodeView, error) {
 	file, inode := t.findTrashChild(link.TrashId)
+	if isTrashVersion(inode) {
+		return t.restoreTrashVersion(link)
+	}
 	if inode == nil || !bytes.Equal(file[:], link.Value.Child) {
 		return nil, errcode.New(errcode.NotFound, "the trash has no entry %d", link.TrashId)
 	}
@@ -222,11 +214,20 @@ func (t treeWriter) restoreTrashRecord(link *wire.ChangeNamespaceRequest_Link) (
 	return &wire.InodeView{File: file[:], Inode: t.findInode(file)}, nil
 }
 
-func (t treeWriter) resealTrashRecord(reseal *wire.ChangeNamespaceRequest_ResealName) {
-	if record := t.findTrashRecord(reseal.TrashId); bytes.Equal(record.GetChild(), reseal.Value.Child) {
-		record.SealedName = reseal.Value.SealedName
-		t.tx.Set(t.encodeTrashKey(record.Id), wire.MustMarshal(record))
+func (t treeWriter) resealTrashRecord(reseal *wire.ChangeNamespaceRequest_ResealName) error {
+	record := t.findTrashRecord(reseal.TrashId)
+	if !bytes.Equal(record.GetChild(), reseal.Value.Child) {
+		file, inode := t.findTrashChild(reseal.TrashId)
+		if !isTrashVersion(inode) {
+			return nil
+		}
+		if err := t.replaceTrashVersion(record.Id, file, inode, format.FileID(reseal.Value.Child)); err != nil {
+			return err
+		}
 	}
+	record.Child, record.SealedName = reseal.Value.Child, reseal.Value.SealedName
+	t.tx.Set(t.encodeTrashKey(record.Id), wire.MustMarshal(record))
+	return nil
 }
 
 // checkNotDeleted keeps a command from leaving records behind the purge of its volume.

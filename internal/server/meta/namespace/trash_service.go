@@ -27,13 +27,14 @@ func (s *service) prepareTrash(ctx context.Context, command *wire.NamespaceComma
 			return err
 		}
 	}
-	if request.GetLink().GetIsTrashCopy() {
-		if restoredID != 0 {
-			return errcode.New(errcode.InvalidArgument, "link has both is_trash_copy and trash_id %d", restoredID)
-		}
+	isVersion := len(request.GetCreate().GetVersionOf()) > 0
+	if isVersion {
 		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
 			return err
 		}
+	}
+	if isVersion || restoredID != 0 || request.GetResealName().GetTrashId() != 0 {
+		command.ShardCount = s.ShardCount
 	}
 	command.HasTrash = s.features.HasLevel(format.FeatureLevel3)
 	if restoredID != 0 {

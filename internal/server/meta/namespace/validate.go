@@ -81,7 +81,7 @@ func validateCreate(create *wire.ChangeNamespaceRequest_Create) error {
 	if create.Type < wire.Inode_FILE || create.Type > wire.Inode_SPECIAL {
 		return errcode.New(errcode.InvalidArgument, "inode type %d is unknown", create.Type)
 	}
-	if err := validateSize("sealed attributes", create.SealedAttributes, 1, maxSealedAttributesSize); err != nil {
+	if err := cmp.Or(validateSize("sealed attributes", create.SealedAttributes, 1, maxSealedAttributesSize), validateTrashVersion(create)); err != nil {
 		return err
 	}
 	if create.Key != nil {

@@ -26,7 +26,7 @@ func encodeVolumePrefix(prefix byte, volume uint64) []byte {
 // cursor is nil for the first batch, and next is nil after the last.
 func PurgeVolume(tx kv.Writer, volume uint64, cursor []byte) (next []byte) {
 	var keys [][]byte
-	for _, kind := range append([]byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord, prefixTrashSnapshot}, fileaudit.VolumePrefixes...) {
+	for _, kind := range append([]byte{prefixInode, prefixEntry, prefixExtendedAttributes, prefixTrashRecord, prefixTrashSnapshot, prefixTrashVersion}, fileaudit.VolumePrefixes...) {
 		start := encodeVolumePrefix(kind, volume)
 		end := kv.GetPrefixEnd(start)
 		if bytes.Compare(cursor, start) > 0 {
