@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 
@@ -25,6 +26,11 @@ const (
 type copiedEntry struct {
 	source, destination string
 	mode                fs.FileMode
+	// parent is nil for the root. children has the entries of a directory by name, unless they are missing.
+	parent   *copiedEntry
+	children map[string]*copiedEntry
+	// isMissing is set if another client has moved or removed the entry since the listing of parent.
+	isMissing bool
 	// captureEntry sets the remaining fields.
 	linkTarget string
 	attributes map[string][]byte
@@ -34,12 +40,12 @@ type copiedEntry struct {
 // copyTree copies e.copySource, which has the attributes root, with its dead properties.
 func (e *exchange) copyTree(root fs.FileInfo, isRecursive, mayOverwrite bool) error {
 	entries := []*copiedEntry{{source: e.copySource, destination: e.destination, mode: root.Mode()}}
-	for index := 0; isRecursive && index < len(entries); index++ {
-		children, err := e.listCopiedChildren(entries[index])
+	if isRecursive {
+		descendants, err := e.listNewDescendants(entries)
 		if err != nil {
 			return err
 		}
-		entries = append(entries, children...)
+		entries = append(entries, descendants...)
 	}
 	for batch := range slices.Chunk(entries[:max(0, len(entries)-maxCapturedEntries)], captureConcurrency) {
 		if err := e.copyEntries(batch, mayOverwrite, false); err != nil {
@@ -49,17 +55,69 @@ func (e *exchange) copyTree(root fs.FileInfo, isRecursive, mayOverwrite bool) er
 	return e.copyEntries(entries[max(0, len(entries)-maxCapturedEntries):], mayOverwrite, len(entries) > 1)
 }
 
-func (e *exchange) listCopiedChildren(parent *copiedEntry) (entries []*copiedEntry, err error) {
-	if !parent.mode.IsDir() {
-		return nil, nil
-	}
-	children, err := e.readDirectory(parent.source)
-	for _, child := range children {
-		if child.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
-			entries = append(entries, &copiedEntry{source: path.Join(parent.source, child.Name()), destination: path.Join(parent.destination, child.Name()), mode: child.Mode()})
+// listNewDescendants returns the entries below parents that no earlier listing has, each after its directory.
+func (e *exchange) listNewDescendants(parents []*copiedEntry) ([]*copiedEntry, error) {
+	entries := slices.Clone(parents)
+	for index := 0; index < len(entries); index++ {
+		parent := entries[index]
+		if !parent.mode.IsDir() {
+			continue
+		}
+		children, err := e.readDirectory(parent.source)
+		if err := parent.recordMissing(err); err != nil {
+			return nil, err
+		}
+		if parent.children == nil {
+			parent.children = map[string]*copiedEntry{}
+		}
+		for _, child := range children {
+			name := child.Name()
+			if known := parent.children[name]; (known == nil || known.isMissing) && child.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+				parent.children[name] = &copiedEntry{source: path.Join(parent.source, name), destination: path.Join(parent.destination, name), mode: child.Mode(), parent: parent}
+				entries = append(entries, parent.children[name])
+			}
 		}
 	}
-	return entries, err
+	return entries[len(parents):], nil
+}
+
+// recordMissing returns err, the result of reading c, unless it says that an entry other than the root is missing.
+func (c *copiedEntry) recordMissing(err error) error {
+	if c.parent == nil || !isMissing(err) {
+		return err
+	}
+	c.isMissing = true
+	return nil
+}
+
+// isOmitted reports whether c or one of its directories is missing.
+func (c *copiedEntry) isOmitted() bool { return c != nil && (c.isMissing || c.parent.isOmitted()) }
+
+// captureEntries returns entries and further ones, also after an error. A missing entry may have another name now, as after a
+// save through a temporary file, so it lists that directory again.
+func (e *exchange) captureEntries(entries []*copiedEntry) ([]*copiedEntry, error) {
+	entries = slices.Clip(entries)
+	for added, attemptCount := entries, 0; len(added) > 0; attemptCount++ {
+		if attemptCount == maxConditionalAttempts {
+			return entries, errFileKeepsChanging
+		}
+		// A snapshot keeps the context of its capture, so that must be the request's.
+		err := visitEntries(e.ctx, added, func(entry *copiedEntry) error { return entry.recordMissing(e.captureEntry(entry)) })
+		if err != nil {
+			return entries, err
+		}
+		changed := map[*copiedEntry]bool{}
+		for _, entry := range added {
+			if entry.isMissing && !entry.parent.isOmitted() {
+				changed[entry.parent] = true
+			}
+		}
+		if added, err = e.listNewDescendants(slices.Collect(maps.Keys(changed))); err != nil {
+			return entries, err
+		}
+		entries = append(entries, added...)
+	}
+	return entries, nil
 }
 
 // copyEntries captures entries concurrently, and creates them in order. With releasesSource, mutations of the source can follow the capture.
@@ -72,13 +130,14 @@ func (e *exchange) copyEntries(entries []*copiedEntry, mayOverwrite, releasesSou
 			return nil
 		})
 	}()
-	// A snapshot keeps the context of its capture, so that must be the request's.
-	err := visitEntries(e.ctx, entries, e.captureEntry)
+	entries, err := e.captureEntries(entries)
 	if err == nil && releasesSource && e.volume.root == "" {
 		err = e.shareScopes(scope{e.path, true}, scope{e.copySource, true})
 	}
 	for index := 0; err == nil && index < len(entries); index++ {
-		err = e.createCopy(entries[index], mayOverwrite)
+		if !entries[index].isOmitted() {
+			err = e.createCopy(entries[index], mayOverwrite)
+		}
 	}
 	return err
 }

@@ -70,6 +70,30 @@ func TestCopyOfDirectoryDoesNotBlockSaveInItsSource(t *testing.T) {
 	})
 }
 
+// A client without WebDAV's order renames entries of the source between each two requests of a COPY in turn.
+func TestCopyOfDirectoryOutlastsRenamesInItsSource(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		for delay, isFinished := distantDelay/2, false; !isFinished; delay += 2 * distantDelay {
+			require.NoError(t, errors.Join(
+				volume.RemoveAll(ctx, "/source"), volume.RemoveAll(ctx, "/copy"), volume.MkdirAll(ctx, "/source/new", 0o755),
+				volume.WriteFile(ctx, "/source/new/letter", []byte("text"), 0o644), volume.WriteFile(ctx, "/source/~brief", []byte("text"), 0o644),
+			))
+			status := distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+			time.Sleep(delay)
+			_, err := volume.Stat(ctx, "/copy")
+			isFinished = err == nil
+			require.NoError(t, errors.Join(volume.Rename(ctx, "/source/~brief", "/source/brief"), volume.Rename(ctx, "/source/new", "/source/sent")))
+			require.Equal(t, http.StatusCreated, <-status, "after %v", delay)
+			for _, names := range [][2]string{{"~brief", "brief"}, {"new/letter", "sent/letter"}} {
+				before, _ := volume.ReadFile(ctx, "/copy/"+names[0])
+				after, _ := volume.ReadFile(ctx, "/copy/"+names[1])
+				require.Contains(t, []string{string(before), string(after)}, "text", "the copy lacks %s after %v", names[1], delay)
+			}
+		}
+	})
+}
+
 // pipeResponse blocks a handler until its body is read.
 type pipeResponse struct {
 	http.ResponseWriter

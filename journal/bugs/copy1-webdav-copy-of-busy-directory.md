@@ -1,0 +1,12 @@
+# copy1: a WebDAV `COPY` of a busy directory got 404, and left no destination
+
+**Found by** a model testing the connectors on real processes. A mount saved a file in the source through a temporary name, and 2 of 30 requests failed.
+
+**Cause.** The request listed the tree and then opened each entry by its path. The error of an entry that had gone counted as that of the source.
+
+**Fix.** A missing entry is left out, and its directory is listed again for the names that are new. After 8 such rounds the request gets 503.
+Leaving it out alone would drop a file that was renamed within its directory, and report success.
+
+**Remaining.** The copy is still no snapshot: it can miss a file that another client moves between two directories of the source.
+
+**Test.** `TestCopyOfDirectoryOutlastsRenamesInItsSource`.
