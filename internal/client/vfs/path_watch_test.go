@@ -195,7 +195,7 @@ func TestQueuedConditionalWritesAndReplacementFinish(t *testing.T) {
 		})
 		defer func() {
 			close(released)
-			<-appendResult
+			assert.NoError(t, <-appendResult)
 		}()
 		time.Sleep(100 * time.Millisecond)
 		startTime := time.Now()
