@@ -2,8 +2,6 @@ package session
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
@@ -16,9 +14,6 @@ import (
 const (
 	// credentialsInterval is the period at which a client reads the revocations and checks its own expiry.
 	credentialsInterval = time.Minute
-	// idleAnswerCount is the number of servers whose revocations a client without calls reads. It is a majority of the largest
-	// group, so only revoked servers that could take over a group can withhold them together.
-	idleAnswerCount = 3
 	// majorityTimeout is how long fetchRevocations waits for a majority after the first answer.
 	majorityTimeout = timing.QueryTimeout
 )
@@ -43,23 +38,10 @@ func (c *Client) maintainCredentials(ctx context.Context) {
 // fetchRevocationsWhileIdle leaves only the connection that renews the session, so that idle clients cost no connection per server.
 func (c *Client) fetchRevocationsWhileIdle() {
 	home := c.meta.SelectReplica()
-	others := slices.DeleteFunc(slices.Clone(c.meta.GetAddresses()), func(address string) bool { return address == home })
-	rand.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
-	addresses := make(chan string, len(others)+1)
-	for _, address := range slices.Insert(others, 0, home) {
-		addresses <- address
-	}
-	close(addresses)
-	for range idleAnswerCount {
+	for _, address := range c.meta.GetAddresses() {
 		c.StartTask(func(ctx context.Context) {
-			for address := range addresses {
-				err := c.fetchServerRevocations(ctx, address)
-				if address != home {
-					c.pool.CloseConnectionIfInactive(address, rpc.RoleMeta)
-				}
-				if err == nil {
-					return
-				}
+			if _ = c.fetchServerRevocations(ctx, address); address != home {
+				c.pool.CloseConnectionIfInactive(address, rpc.RoleMeta)
 			}
 		})
 	}

@@ -44,13 +44,13 @@ func TestDialDoesNotWaitForUnreachableMajority(t *testing.T) {
 	})
 }
 
-// meta1 renews the session. It and meta2 have no store, so they withhold every revocation, and meta3 is unreachable.
+// meta1 renews the session. Only meta7 has a store, so the others withhold every revocation, and meta3 is unreachable.
 func TestIdleClientLearnsOfRevocationWithinMinute(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	getAuthority := sync.OnceValue(func() *pki.Authority { return newAuthority(t) })
 	getServerStore := sync.OnceValue(func() *pki.Store { return newCredentialStore(t, getAuthority()) })
-	options := simcluster.Options{MetaCount: 5, StorageCount: 3, ConfigureMeta: func(config *meta.Config) {
-		if config.ShardCount = 1; config.Name > "meta2" {
+	options := simcluster.Options{MetaCount: 7, StorageCount: 3, ConfigureMeta: func(config *meta.Config) {
+		if config.ShardCount = 1; config.Name == "meta7" {
 			config.Credentials = getServerStore()
 		}
 	}}
