@@ -9,13 +9,12 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 // The keyring of the restored volume has site epoch 1 already, with which the new pair starts again.
 func TestConfirmationOfRestoredVolumeGivesUpLostKey(t *testing.T) {
-	heads := t.TempDir()
+	heads, otherHeads := t.TempDir(), t.TempDir()
 	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
 		ctx := t.Context()
 		p.mirrorOnce(p.east, p.west)
@@ -30,10 +29,14 @@ func TestConfirmationOfRestoredVolumeGivesUpLostKey(t *testing.T) {
 		p.confirm(north, heads)
 		p.mirrorOnce(north, south)
 		require.NoError(t, north.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory = heads }).RotateKey(ctx, simcluster.VolumeName))
+		_, err = north.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory = otherHeads }).OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
 		_, err = mirror.Promote(ctx, p.dialOperator(south))
 		require.NoError(t, err)
 		administrator := south.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory, config.Trust.Promotion.SiteEpoch = heads, 1 })
 		_, err = mirror.ConfirmVolume(ctx, administrator, simcluster.VolumeName)
-		knownbug.ExpectFailure(t, "dr12-confirm", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
+		_, err = south.Dial(p.newHost(), func(config *client.Config) { config.Trust.HeadDirectory = otherHeads }).OpenVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err, "a device that has seen the lost key accepts the confirmation")
 	})
 }

@@ -138,7 +138,7 @@ func Open(name string, volume *wire.Volume, identity *Identity, trust Trust) (*K
 
 // OpenThroughGroup is Open for a grant that is wrapped to group, unless that is nil.
 func OpenThroughGroup(name string, volume *wire.Volume, identity *Identity, trust Trust, group *Keyring) (*Keyring, error) {
-	k := &Keyring{volume: volume, identity: identity, root: trust.Root, grantGroup: group, siteEpoch: trust.Promotion.SiteEpoch}
+	k := &Keyring{volume: volume, identity: identity, root: trust.Root, grantGroup: group}
 	if err := k.open(name, trust); err != nil {
 		return nil, fmt.Errorf("volume %q: %w", name, err)
 	}
@@ -152,6 +152,7 @@ func (k *Keyring) open(name string, trust Trust) (err error) {
 	if k.verifiedChain, err = verifyChain(name, k.volume, trust.Root); err != nil {
 		return err
 	}
+	k.siteEpoch = k.getNextSiteEpoch(trust.Promotion)
 	if err := k.getNameFolding().Validate(); err != nil {
 		return err
 	}

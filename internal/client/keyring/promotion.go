@@ -32,6 +32,18 @@ func (c *verifiedChain) getSiteEpoch() (epoch uint32) {
 	return epoch
 }
 
+// getNextSiteEpoch returns the site epoch by which this keyring's records name the accepted promotion, or 0 for none. It exceeds
+// those of earlier promotions, although a restored volume has those of another pair, whose numbers its new pair uses again.
+func (k *Keyring) getNextSiteEpoch(accepted Promotion) uint32 {
+	switch {
+	case accepted.SiteEpoch == 0:
+		return 0
+	case k.volume.NeedsReview:
+		return max(accepted.SiteEpoch, k.getSiteEpoch()+1)
+	}
+	return max(accepted.SiteEpoch, k.getSiteEpoch())
+}
+
 // appendAuthority adds the second line of a head file: the site epoch, and the keys of the administrators.
 func (c *verifiedChain) appendAuthority(head []byte) []byte {
 	head = fmt.Append(head, c.getSiteEpoch())
@@ -61,8 +73,9 @@ func (k *Keyring) supersedesHead(head []byte, accepted Promotion) bool {
 			return true
 		}
 	}
-	if accepted.SiteEpoch > siteEpoch && accepted.ReportRollback != nil {
+	isAccepted := k.getNextSiteEpoch(accepted) > siteEpoch
+	if isAccepted && accepted.ReportRollback != nil {
 		accepted.ReportRollback(k.volume.Name)
 	}
-	return accepted.SiteEpoch > siteEpoch
+	return isAccepted
 }
