@@ -7,7 +7,7 @@ commit at which they were taken; `docs/` has the current ones. I1 to I9 are the
 | Area | Entries |
 | --- | --- |
 | The commit protocol | [Splitting truncate](truncate.md), [block maps](block-maps.md), [the outcome table](outcome-table.md), [contended files](combining.md), [distant combiners](distant-combiners.md), [a combiner that stays](sticky-combiner.md), [a log that catches up](log-recovery.md), [the speed of logs and small files](log-speed.md), [a review of the client](client-review.md), [its packages and retries](client-packages.md), [defragmentation](defragmentation.md), [snapshots](snapshots.md) |
-| Keys and access | [The cipher and the keyring](cipher.md), [members and revocation](membership.md), [replayed keyring statements](keyring-replay.md), [rotating the name key](name-key-rotation.md), [certificates](certificates.md), [equal records](record-size-inference.md), [refused commits as an oracle](length-oracle.md), [aligned lengths](aligned-lengths.md), [deferred purges and stored revocations](deferred-purge-and-revocations.md), [people, groups and walls](people-and-groups.md), [an administrator's device](administrator-devices.md), [a person's devices](person-access.md), [the file audit](file-audit.md) |
+| Keys and access | [The cipher and the keyring](cipher.md), [members and revocation](membership.md), [replayed keyring statements](keyring-replay.md), [rotating the name key](name-key-rotation.md), [certificates](certificates.md), [equal records](record-size-inference.md), [refused commits as an oracle](length-oracle.md), [aligned lengths](aligned-lengths.md), [deferred purges and stored revocations](deferred-purge-and-revocations.md), [people, groups and walls](people-and-groups.md), [an administrator's device](administrator-devices.md), [a person's devices](person-access.md), [the model of access](access-model.md), [the file audit](file-audit.md) |
 | Metadata | [Rejoining after a restart](raft-rejoin.md), [moving shards](shard-moves.md), [adding shards](shard-growth.md), [catching up](catch-up.md), [hidden lag](hidden-lag.md), [repeated snapshots](repeated-snapshots.md), [forwarding to a leader](forwarding.md), [feature levels](feature-levels.md), [the Raft pipeline](raft-pipeline.md), [the cache in front of Pebble](metadata-cache.md), [maps that exceed memory](cold-maps.md), [the namespace](namespace.md), [quotas](quotas.md), [the trash](trash.md), [the minimum feature level](minimum-feature-level.md), [restarting with a majority](restart-with-majority.md), [handovers](handover.md), [tunnels](tunnels.md), [split votes](split-votes.md), [the order of elections](election-order.md), [many nodes](many-nodes.md), [a move to new addresses](address-move.md) |
 | Storage | [Log layout](log-layout.md), [the fragment index](fragment-index.md), [the change feed](change-feed.md), [garbage collection and repair](storage-repair.md), [group digests](group-digests.md), [batches of digests](digest-batches.md), [garbage under steady load](steady-garbage.md), [erasing old garbage](expired-garbage.md), [retries on full disks](full-disk-retries.md), [full disks](full-disks.md), [segment recycling](segment-recycling.md), [write amplification](write-amplification.md), [several drives](drives.md), [placement](placement.md), [fsck](fsck.md), [backup](backup.md), [increments and extraction](incremental-backups.md), [the mirror](mirror.md), [forked sites](forked-sites.md), [repair before writers](repair-priority.md), [repeated write IDs](repeated-writes.md), [unreadable pages](unreadable-pages.md) |
 | Interfaces | [The mount](mount.md), [SMB](smb.md), [volumes that ignore case](name-folding.md), [locks](locks.md), [contended locks and attributes](contended-inodes.md), [stale names](stale-names.md), [directory offsets](directory-offsets.md), [recovery after a suspension](session-recovery.md), [holes and kernel behaviour](posix.md), [the kernel's stale size](stale-kernel-size.md), [tracking the kernel's inode](kernel-inode.md), [the writeback of mapped pages](mapped-writeback.md), [split writes](split-writes.md), [copies of growing files](growing-copies.md), [WebDAV](webdav.md), [resuming copies](copy-checkpoint.md), [one client core](client-core.md), [explicit arguments](explicit-arguments.md), [foreign changes](foreign-change.md), [untraced calls](untraced-calls.md), [rules for mappings](mapping-rules.md), [write-back](write-back.md), [a configuration for rclone](rclone-configuration.md), [answers for rclone](rclone-answers.md), [one drive](one-drive.md) |

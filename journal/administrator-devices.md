@@ -15,5 +15,5 @@ removal or a wall (acl2), and it wrote where it was a reader (acl10). The same c
 gate takes the role from the cache that members use, and so with the same bound on staleness. While a volume's members are suspended, the role is not cached, and each
 request costs a read of the cluster group.
 
-Storage servers get no prefix. A get needs a block map and a put needs a commit, which both pass a metadata server. Requests that release locks, pins and holds need no role, because
-no removal ends an administrator's session.
+Storage servers get no prefix. A get needs a block map and a put needs a commit, which both pass a metadata server. Requests that release locks, pins and holds need no role.
+A removal ends only the sessions that have [recorded the device](bugs/chk4-walled-administrator-keeps-locks.md).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,7 @@ func newGrantCommand(app *application) *cobra.Command {
 
 func newDenyCommand(app *application) *cobra.Command {
 	var volume string
+	var approved approvedDeviceCheck
 	command := &cobra.Command{
 		Use:   "deny NAME --volume V",
 		Short: "Keep a person from a volume, whatever they or their groups are granted: an ethical wall",
@@ -48,12 +50,20 @@ person nor any group has. Data written earlier stays under the old keys until 'v
 		Args:    cobra.ExactArgs(1),
 		RunE: app.withConnection(func(command *cobra.Command, c *connection, arguments []string) error {
 			groups, err := c.Deny(command.Context(), volume, arguments[0])
-			if err == nil && len(groups) > 0 {
+			if err != nil {
+				return err
+			}
+			if len(groups) > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q administers %q, and can no longer add people there. Check whom they have added.\n", arguments[0], groups)
 			}
-			return err
+			devices, err := c.ListDevicesApprovedBy(command.Context(), volume, arguments[0])
+			for _, device := range devices {
+				approved.reportDevice(command, arguments[0], device, volume)
+			}
+			return errors.Join(err, approved.checkKept(arguments[0]))
 		}),
 	}
+	approved.addFlag(command)
 	addVolumeFlag(command, &volume)
 	requireFlags(command, "volume")
 	return command

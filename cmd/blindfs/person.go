@@ -120,6 +120,7 @@ func newPersonShowCommand(app *application) *cobra.Command {
 
 func newPersonDisableCommand(app *application) *cobra.Command {
 	var options member.DisableOptions
+	var approved approvedDeviceCheck
 	command := &cobra.Command{
 		Use:   "disable NAME [--device D [--keep D]...]",
 		Short: "End the access of a person or of one device to every volume, for good; needs no key",
@@ -139,13 +140,14 @@ With --device, it also disables the devices that this one has enrolled, except t
 			for _, device := range devices {
 				fmt.Fprintf(command.OutOrStdout(), "Device %q of %q is disabled: %v\n", device.Name, device.MemberName, device.Fingerprint())
 			}
-			return errors.Join(err, c.VisitApprovedDevices(command.Context(), devices, func(device keyring.Device, volume string) {
-				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q approved device %q of %q in %q, which keeps its access: %v\n",
-					arguments[0], device.Name, device.MemberName, volume, device.Fingerprint())
-			}))
+			visitErr := c.VisitApprovedDevices(command.Context(), devices, func(device keyring.Device, volume string) {
+				approved.reportDevice(command, arguments[0], device, volume)
+			})
+			return errors.Join(err, visitErr, approved.checkKept(arguments[0]))
 		}),
 	}
 	command.Flags().StringVar(&options.Device, "device", "", "`name` or fingerprint of the one device to disable (default: all, and open invitations)")
 	command.Flags().StringArrayVar(&options.KeptDevices, "keep", nil, "`name` or fingerprint of a device that --device has enrolled, and that stays")
+	approved.addFlag(command)
 	return command
 }

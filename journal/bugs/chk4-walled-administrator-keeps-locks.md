@@ -6,8 +6,9 @@
 
 **Cause.** A removal ends the sessions of a device's certificate. Those of `admin` belong to a certificate that identifies no device.
 
-**Fix.** **Still open.** A session must record its device, which changes what replicas apply. Ending all of that certificate's sessions would also end those of devices that keep their role.
+**Fix.** Once a client of an administrator has opened a volume with keys, `OpenSession` records its device, also for a session that exists. The one function that lists a member's sessions includes those, so a removal, a wall and a disabling treat
+them alike. The sessions of keyless work, such as a backup, have no device and stay.
 
-**Cost.** The lock lasts until that program releases it or exits.
+**Cost.** A new table at feature level 4, and one more commit for a session that precedes its client's first volume.
 
-**Test.** `TestWallEndsLocksOfAdministrator`, marked.
+**Tests.** `TestRemovalEndsLocksOfAdministrator` replaces the marked test, covers all three commands, and waits 2 s for the shards as the members' test does. `TestRandomCommandsMatchModel` checks locks after every command.

@@ -19,3 +19,9 @@ A gate refused a request from a cached role that was too low, although a group c
 **Tests.** `TestGroupRaisesCachedRole`, and `TestVolumeAdministratorRevokesBeforeMembersAreAdmitted`, which replaces a test that expected the first option.
 
 **Open.** An administrator whose own revocation was lost can confirm the volume. `TestVolumeAdministratorWhoseRevocationWasLostCannotConfirm` is expected to fail.
+
+## No rule in the standby closes that
+
+Let A and B administer a volume, and let the primary be lost in one of two histories. In the first, A has just revoked B, and the mirror has not copied it. In the second, nothing has changed, and A's device was lost with the site. The standby's
+disks and B's device are equal in both, and A sends nothing before B confirms. So a rule either admits B in both, or keeps the volume closed in both until A or the recovery identity appears. Waiting for every administrator would make each
+promotion depend on all of them, including the offline recovery identity's holder, for every volume. Only a mirror that copies a revocation before it is acknowledged tells the two apart, and then no revocation succeeds while the standby is down.

@@ -8,8 +8,8 @@
 
 **Fix.** It fails and names the device and `group add`, by [the check of a person's devices](../person-access.md). It does not add the device, which may have been revoked. The finder's script expects that it does, so it was rerun as a copy that runs `group add` only if the sync names the device.
 
-**Cost.** A direct grant that lacks such a device is named only by that person's next `person approve`, and repaired by `member grant --person`.
+A direct grant had the same gap (rst4-direct). `backup confirm` now makes the same check for the volume's people, and fails after the confirmation. `member grant --person` repairs it.
 
-**Test.** `TestSyncNamesDeviceOutsideItsPersonsGroup`.
+**Cost.** One query per confirmed volume that has such people.
 
-**Open.** `TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember` is expected to fail for the direct grant (rst4-direct).
+**Tests.** `TestSyncNamesDeviceOutsideItsPersonsGroup` and `TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember`.

@@ -18,6 +18,15 @@ and a server's first check begins only once its cluster has a quorum.
 
 **Cost.** A revoked key of a site's own metadata server can fence that site, if its holder also answers at the other site's address. `mirror promote --fenced` undoes that. While the other site is down, a server serves up to 2 s later after its start.
 
-**What remains.** If each site has revoked the names of all the other's metadata servers, neither accepts the other's calls. That takes a site that has added and retired servers while it kept its first ones.
-
 **Test.** `TestRevocationOfSharedNameDoesNotPreventFence`, on real processes. Both cases failed before the fix with an acknowledged `mkdir`.
+
+## Revocations in both sites
+
+If each site had revoked the names of all the other's metadata servers, neither accepted the other's calls. That takes a site that has added and retired servers while it kept its first ones.
+
+**Fix.** The fence needs an authenticated answer, but no authenticated caller. So a server whose call is refused asks again with a member's certificate that it issues for a random key, which no revocation covers.
+`GetSiteEpoch` answers any certificate.
+
+**Cost.** A revoked device or an invitation can learn the cluster's ID, role and site epoch. Both sites need this release.
+
+**Test.** `TestMutualRevocationOfSharedNamesDoesNotPreventFence`, on real processes, failed before with an acknowledged `mkdir`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -19,7 +20,8 @@ var ErrEpochNotStarted = errors.New("the members are confirmed, but the start of
 
 // ConfirmMembers admits the devices of a restored volume, unless review returns an error. Without keys
 // the approvals cannot be authenticated, but they are the ones by which the servers grant access. The volume then
-// accepts no change until a key epoch starts, which the call does if c administers the volume.
+// accepts no change until a key epoch starts, which the call does if c administers the volume. It fails, after all
+// of that, if a person with a direct grant has a device that the backup lacks.
 func ConfirmMembers(ctx context.Context, c *client.Client, name string, review func([]*wire.Approval) error) error {
 	volume, err := call(ctx, c, format.ClusterGroup, wire.GetVolume, &wire.GetVolumeRequest{Name: name, IncludeDeleted: true})
 	if err != nil {
@@ -52,6 +54,15 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	}
 	if err := replaceRetiredKey(ctx, c, name); err != nil {
 		return fmt.Errorf("%w: %w", ErrEpochNotStarted, err)
+	}
+	var people []string
+	for _, approval := range approvals {
+		if approval.IsPerson && !chain.IsGroupName(name) { // 'group sync' checks a group.
+			people = append(people, approval.MemberName)
+		}
+	}
+	if err := c.CheckPeopleRoles(ctx, name, slices.Compact(slices.Sorted(slices.Values(people)))); err != nil {
+		return fmt.Errorf("the members are confirmed, but: %w", err)
 	}
 	return nil
 }

@@ -129,7 +129,13 @@ func replaceMetaServers(t *testing.T, cluster *devcluster.Cluster) (added []devc
 		added, clientConfig = append(added, node), bytes.ReplaceAll(clientConfig, []byte(old.Address), []byte(node.Address))
 	}
 	require.NoError(t, os.WriteFile(cluster.ConfigPath(), clientConfig, 0o600))
-	issuer, err := deployment.OpenIssuer(cluster.Directory(), openStore(t, cluster.ConfigPath()), []string{added[0].Address})
+	retireMetaServers(t, cluster, retired, added[0].Address)
+	return added
+}
+
+// retireMetaServers removes and revokes servers whose names the other site can have too.
+func retireMetaServers(t *testing.T, cluster *devcluster.Cluster, retired []devcluster.Node, remainingAddress string) {
+	issuer, err := deployment.OpenIssuer(cluster.Directory(), openStore(t, cluster.ConfigPath()), []string{remainingAddress})
 	require.NoError(t, err)
 	defer issuer.Close()
 	for _, node := range retired {
@@ -141,7 +147,6 @@ func replaceMetaServers(t *testing.T, cluster *devcluster.Cluster) (added []devc
 		cancel()
 		require.ErrorContains(t, err, "the other site")
 	}
-	return added
 }
 
 func TestRevocationOfSharedNameDoesNotPreventFence(t *testing.T) {
@@ -157,17 +162,37 @@ func TestRevocationOfSharedNameDoesNotPreventFence(t *testing.T) {
 			} else {
 				replaceMetaServers(t, standby)
 			}
-			for _, node := range primaryServers {
-				require.NoError(t, primary.Stop(node.ID))
-			}
-			runCommand(t, standby, "", "mirror", "promote", "--yes")
-			for _, node := range primaryServers {
-				require.NoError(t, primary.Restart(t.Context(), node.ID))
-			}
-
-			output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", primary.ConfigPath(), "mkdir", "/stale").CombinedOutput()
-			require.Error(t, err, "the old primary has acknowledged a change")
-			require.Contains(t, string(output), "this cluster is fenced")
+			requireFencedAfterPromotion(t, primary, standby, primaryServers)
 		})
 	}
+}
+
+// requireFencedAfterPromotion promotes standby while primaryServers are stopped.
+func requireFencedAfterPromotion(t *testing.T, primary, standby *devcluster.Cluster, primaryServers []devcluster.Node) {
+	for _, node := range primaryServers {
+		require.NoError(t, primary.Stop(node.ID))
+	}
+	runCommand(t, standby, "", "mirror", "promote", "--yes")
+	for _, node := range primaryServers {
+		require.NoError(t, primary.Restart(t.Context(), node.ID))
+	}
+	output, err := exec.CommandContext(t.Context(), devclustertest.GetExecutable(t), "--config", primary.ConfigPath(), "mkdir", "/stale").CombinedOutput()
+	require.Error(t, err, "the old primary has acknowledged a change")
+	require.Contains(t, string(output), "this cluster is fenced")
+}
+
+// The primary ends with meta-4 to meta-6, which the standby has added and revoked while it kept its first three.
+func TestMutualRevocationOfSharedNamesDoesNotPreventFence(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	primary := devclustertest.Start(t, devcluster.Options{MetaCount: 3})
+	standby := startStandbyWithPrimaryNames(t, primary)
+	pairSites(t, primary, standby)
+	primaryServers := replaceMetaServers(t, primary)
+	runCommand(t, standby, "", "cluster", "resize", "--replicas", "3")
+	for range primaryServers {
+		node, err := standby.AddMeta(t.Context())
+		require.NoError(t, err)
+		retireMetaServers(t, standby, []devcluster.Node{node}, standby.MetaNodes()[0].Address)
+	}
+	requireFencedAfterPromotion(t, primary, standby, primaryServers)
 }

@@ -115,6 +115,24 @@ func (k *Keyring) WrapCurrentKey(device Device) ([]byte, error) {
 	return Rotation{key: k.epochKeys[len(k.epochKeys)-1]}.Wrap(device)
 }
 
+// SelectApprovedBy returns those of devices, a result of VerifyMembers, that a present or former administrator called name
+// has approved. It omits the recovery identity.
+func (k *Keyring) SelectApprovedBy(devices []Device, name string) []Device {
+	delegations, isSigner := slices.Clone(k.volume.Delegations), map[string]bool{}
+	for _, record := range k.records {
+		delegations = append(delegations, record.Delegations...)
+	}
+	for _, signed := range delegations {
+		if delegation, _ := chain.DecodeApproval(signed); delegation.GetMemberName() == name {
+			isSigner[string(delegation.GetDeviceKey())] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(devices), func(device Device) bool {
+		approval, _ := chain.DecodeApproval(device.approval)
+		return device.Key == k.root || !isSigner[string(approval.GetSigner())]
+	})
+}
+
 // VerifyMembers authenticates a server's complete list of the devices in this epoch. Each that was approved since the
 // base needs a signature, and the list must match the member hash of the base and of each later record. It must have
 // been read before the keyring, which then knows all its signers.

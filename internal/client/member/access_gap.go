@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -20,6 +21,15 @@ func (m *Manager) checkPeopleAccess(ctx context.Context, keyringName string, peo
 		return fmt.Errorf("check that each device has its person's access: %w", err)
 	}
 	return describeAccessGaps(gaps)
+}
+
+// CheckPeopleRoles fails, and names the devices, unless every enabled device of people has its person's role in volume.
+func (m *Manager) CheckPeopleRoles(ctx context.Context, volume string, people []string) error {
+	if len(people) == 0 {
+		return nil
+	}
+	gaps, err := m.findAccessGaps(ctx, volume, people)
+	return errors.Join(err, describeAccessGaps(slices.DeleteFunc(gaps, func(gap *wire.AccessGap) bool { return !isRoleGap(gap) })))
 }
 
 // findAccessGaps finds none below feature level 4.

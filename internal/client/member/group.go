@@ -163,7 +163,7 @@ func (m *Manager) GrantGroup(ctx context.Context, volume, group string, role wir
 		if err != nil {
 			return err
 		}
-		if _, err := session.CallCluster(ctx, m.client, wire.AddMembers, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}}); err != nil {
+		if err := m.storeMembers(ctx, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}}); err != nil {
 			return err
 		}
 		isExpanded, err = m.isGroupExpanded(ctx, current, granted.Key())

@@ -139,9 +139,18 @@ func (m *Manager) addDevices(ctx context.Context, current *keyring.Keyring, devi
 			}
 			request.Members = append(request.Members, member)
 		}
-		_, err := session.CallCluster(ctx, m.client, wire.AddMembers, request)
-		return err
+		return m.storeMembers(ctx, request)
 	})
+}
+
+// storeMembers fails with Exists if a member has another approval, even if a copy of the request has had no answer. That
+// copy cannot apply either: only a new epoch replaces an approval, and the request is for the current one.
+func (m *Manager) storeMembers(ctx context.Context, request *wire.AddMembersRequest) error {
+	_, err := session.CallCluster(ctx, m.client, wire.AddMembers, request)
+	if unknown, ok := errors.AsType[*errcode.Error](err); ok && unknown.QuotedCode == errcode.Exists {
+		return errcode.New(errcode.Exists, "volume %016x has another approval of that device or group", request.Volume)
+	}
+	return err
 }
 
 // sendInBatches calls send for each batch of devices. It uses all cores, because send encrypts to each device.

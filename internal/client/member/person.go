@@ -146,7 +146,7 @@ func (m *Manager) shareAccess(ctx context.Context, device keyring.Device) error 
 		}
 		member, err := current.ApproveOwnDevice(device, ownApproval)
 		if err == nil {
-			_, err = session.CallCluster(ctx, m.client, wire.AddMembers, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}, IsOwnPerson: true})
+			err = m.storeMembers(ctx, &wire.AddMembersRequest{Volume: current.VolumeID(), Members: []*wire.Member{member}, IsOwnPerson: true})
 		}
 		return err
 	})

@@ -207,10 +207,46 @@ func (m *Manager) planGroupChange(ctx context.Context, group string, listed map[
 	return plan, err
 }
 
-// ApplySync makes the changes of PlanSync. It goes on after a failure, so that one group keeps nobody in another.
+// ApplySync makes the changes of PlanSync. It goes on after a failure, so that one group keeps nobody in another. A person
+// who moves joins the new groups first, and so keeps the locks and open files in a volume that both groups have.
 func (m *Manager) ApplySync(ctx context.Context, changes []GroupChange) error {
 	var failures syncErrors
-	err := session.RunWithConcurrency(ctx, maxConcurrentKeyrings, changes, func(ctx context.Context, change GroupChange) error {
+	arrivals, remaining := splitArrivals(changes)
+	err := m.applyGroupChanges(ctx, arrivals, &failures)
+	if err == nil {
+		err = m.applyGroupChanges(ctx, remaining, &failures)
+	}
+	if err = errors.Join(err, failures.join()); err != nil {
+		return err
+	}
+	err = session.RunWithConcurrency(ctx, maxConcurrentKeyrings, changes, func(ctx context.Context, change GroupChange) error {
+		failures.add(m.checkPeopleAccess(ctx, getKeyringName(change.Group), slices.Concat(change.Added, change.Removed)...))
+		return ctx.Err()
+	})
+	return errors.Join(err, failures.join())
+}
+
+// splitArrivals separates the additions of people who also leave a group. No other addition delays a removal.
+func splitArrivals(changes []GroupChange) (arrivals, remaining []GroupChange) {
+	isLeaving := map[string]bool{}
+	for _, change := range changes {
+		for _, name := range change.Removed {
+			isLeaving[name] = true
+		}
+	}
+	for _, change := range changes {
+		if moved := slices.DeleteFunc(slices.Clone(change.Added), func(name string) bool { return !isLeaving[name] }); len(moved) > 0 {
+			arrivals = append(arrivals, GroupChange{Group: change.Group, IsNew: change.IsNew, Added: moved})
+			change.IsNew, change.Added = false, slices.DeleteFunc(slices.Clone(change.Added), func(name string) bool { return isLeaving[name] })
+		}
+		remaining = append(remaining, change)
+	}
+	return arrivals, remaining
+}
+
+// applyGroupChanges fails only if ctx ends.
+func (m *Manager) applyGroupChanges(ctx context.Context, changes []GroupChange, failures *syncErrors) error {
+	return session.RunWithConcurrency(ctx, maxConcurrentKeyrings, changes, func(ctx context.Context, change GroupChange) error {
 		var err error
 		if change.IsNew {
 			err = m.storeNewGroup(ctx, change.Group)
@@ -226,12 +262,4 @@ func (m *Manager) ApplySync(ctx context.Context, changes []GroupChange) error {
 		}
 		return ctx.Err()
 	})
-	if err = errors.Join(err, failures.join()); err != nil {
-		return err
-	}
-	err = session.RunWithConcurrency(ctx, maxConcurrentKeyrings, changes, func(ctx context.Context, change GroupChange) error {
-		failures.add(m.checkPeopleAccess(ctx, getKeyringName(change.Group), slices.Concat(change.Added, change.Removed)...))
-		return ctx.Err()
-	})
-	return errors.Join(err, failures.join())
 }

@@ -49,6 +49,21 @@ func (m *Manager) Deny(ctx context.Context, volume, name string) (administeredGr
 	return administeredGroups, err
 }
 
+// ListDevicesApprovedBy returns the invited devices of a volume that the member called name has approved, other than the
+// caller's. That member chose their keys, so may hold them.
+func (m *Manager) ListDevicesApprovedBy(ctx context.Context, volume, name string) (approved []keyring.Device, err error) {
+	err = m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
+		current, devices, err := m.listDevices(ctx, volume, known, false)
+		if err == nil {
+			approved = slices.DeleteFunc(current.SelectApprovedBy(devices, name), func(d keyring.Device) bool {
+				return d.IsPerson || d.IsGroup || d.IsDisabled || m.isOwnAdministrator(d)
+			})
+		}
+		return err
+	})
+	return approved, err
+}
+
 // Allow ends a wall. The name gets back the access of its groups, with that to everything written meanwhile.
 func (m *Manager) Allow(ctx context.Context, volume, name string) error {
 	return m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {

@@ -101,6 +101,10 @@ func (r rekeyer) runPass(ctx context.Context) error {
 	if err != nil && !errors.Is(err, errcode.UnsupportedVersion) {
 		return fmt.Errorf("rekey the trash: %w", err)
 	}
+	// The audit copies the sealed name of an entry that is renamed or removed, so this follows the entries.
+	if err := r.resealAuditedNames(ctx); err != nil {
+		return fmt.Errorf("rekey the names in the file audit: %w", err)
+	}
 	if damage := firstDamage.Load(); damage != nil {
 		return *damage
 	}
@@ -211,5 +215,53 @@ func (t *Tree) storeTrashName(ctx context.Context, id uint64, entry entryName, c
 		change.Change = &wire.ChangeNamespaceRequest_ResealName_{ResealName: reseal}
 		return nil
 	})
+	return err
+}
+
+// resealAuditedNames needs an administrator only if the audit has a retired name. It does nothing below feature level 4.
+func (r rekeyer) resealAuditedNames(ctx context.Context) error {
+	if err := r.volume.Client.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "resealing the file audit"); errors.Is(err, errcode.UnsupportedVersion) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for request := (&wire.ListAuditedNamesRequest{Volume: uint64(r.volume.ID), KeyEpoch: r.epoch, OmitNames: true}); ; {
+		request.DeviceProof = r.signDeviceProof()
+		page, err := session.Call(ctx, r.volume.Client, r.volume.Shard, wire.ListAuditedNames, request)
+		if err != nil {
+			return err
+		}
+		if request.OmitNames && page.NameCount > 0 {
+			request.OmitNames = false
+			continue
+		}
+		if err := r.volume.Retry(ctx, func() error { return r.resealAuditPage(ctx, page.Names) }); err != nil {
+			return err
+		}
+		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
+			return nil
+		}
+	}
+}
+
+// resealAuditPage skips a name that fails authentication, which no command could remove.
+func (r rekeyer) resealAuditPage(ctx context.Context, names []*wire.AuditedName) error {
+	request := &wire.ResealAuditedNamesRequest{Volume: uint64(r.volume.ID), DeviceProof: r.signDeviceProof()}
+	for _, name := range names {
+		entry, child, err := r.openTrashName(ctx, &wire.TrashRecord{Parent: name.Parent, Child: name.File, SealedName: name.SealedName})
+		if errcode.IsDamage(err) || !r.isRetired(name.SealedName) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		request.Names = append(request.Names, &wire.AuditedName{Key: name.Key, SealedName: name.SealedName, ResealedName: entry.buildValue(r.volume.Keys(), child).SealedName})
+	}
+	if len(request.Names) == 0 {
+		return nil
+	}
+	_, err := session.Call(ctx, r.volume.Client, r.volume.Shard, wire.ResealAuditedNames, request)
+	if err == nil {
+		r.progress.ValueCount.Add(int64(len(request.Names)))
+	}
 	return err
 }

@@ -79,7 +79,8 @@ type Client struct {
 	// recoverSession is nil until SetSessionRecovery.
 	recoverSession func(context.Context, uint64)
 	// groups caches the keyrings of groups.
-	groups *lru.Cache[string, *keyring.Keyring]
+	groups     *lru.Cache[string, *keyring.Keyring]
+	deviceRole deviceRole
 	// replaceKey is nil until SetKeyReplacer.
 	replaceKey func(ctx context.Context, volumeName string) error
 
@@ -122,6 +123,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, fmt.Errorf("connect to %v: %w", config.MetaAddresses, err)
 	}
 	c.shardCount, c.hasRelay = cluster.ShardCount, !cluster.IsRelayDisabled
+	c.deviceRole.mayBeNeededLater = !c.HasCachedMetaFeatureLevel(format.FeatureLevel4) && (config.Credentials == nil || !config.Credentials.GetCredentials().Peer.IsMember)
 	c.StartTask(c.meta.FollowCluster)
 	c.StartTask(c.pool.CloseIdleConnections)
 	if config.Credentials != nil {

@@ -44,7 +44,7 @@ func TestAbortAnswersForSessionThatEndedBeforeShardLearnedOfIt(t *testing.T) {
 		// At most one of the sessions is live when the shard copies them.
 		var ids []uint64
 		for range 2 {
-			opened, err := metaclient.Call(ctx, meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+			opened, err := metaclient.Call(ctx, meta, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{})
 			require.NoError(t, err)
 			_, err = metaclient.Call(ctx, meta, format.ClusterGroup, wire.CloseSession, &wire.SessionRequest{Id: opened.Id})
 			require.NoError(t, err)

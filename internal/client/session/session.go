@@ -31,6 +31,8 @@ type session struct {
 	renewedAt      time.Time
 	// renewedAtWall has no monotonic reading.
 	renewedAtWall time.Time
+	// hasDevice is set once the cluster has recorded the session's device.
+	hasDevice bool
 }
 
 // isFresh reports whether the session is very likely alive. The answer only spares applications
@@ -65,7 +67,7 @@ func (c *Client) GetSessionID(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	current := c.sessions.current.Load()
-	for current == nil || !current.isFresh(c.config.WallClock()) {
+	for current == nil || !c.isUsable(current) {
 		if err := c.sessions.renew(ctx, current); err != nil {
 			return 0, err
 		}
@@ -77,7 +79,11 @@ func (c *Client) GetSessionID(ctx context.Context) (uint64, error) {
 // IsSessionFresh reports whether GetSessionID would return id without a request.
 func (c *Client) IsSessionFresh(id uint64) bool {
 	current := c.sessions.current.Load()
-	return current != nil && current.id == id && current.isFresh(c.config.WallClock())
+	return current != nil && current.id == id && c.isUsable(current)
+}
+
+func (c *Client) isUsable(s *session) bool {
+	return s.isFresh(c.config.WallClock()) && (s.hasDevice || !c.deviceRole.isNeeded.Load())
 }
 
 // IsOwnSession reports whether this client has opened the session id, which may have ended.
@@ -102,16 +108,20 @@ func (k *sessionKeeper) renew(ctx context.Context, observed *session) error {
 	var reply *wire.Session
 	var err error
 	start, wallStart := time.Now(), k.client.config.WallClock().Round(0)
+	deviceKey := k.client.getSessionDeviceKey()
 	if observed != nil {
 		reply, err = k.sendRenewal(ctx, observed)
 	}
+	if err == nil && observed != nil && deviceKey != nil && !observed.hasDevice {
+		_, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{Id: observed.id, DeviceKey: deviceKey})
+	}
 	if observed == nil || errors.Is(err, errcode.SessionExpired) {
-		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+		reply, err = metaclient.Call(ctx, k.client.meta, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{DeviceKey: deviceKey})
 	}
 	if err != nil {
 		return err
 	}
-	renewed := &session{id: reply.Id, renewalAddress: reply.RenewalAddress, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart}
+	renewed := &session{id: reply.Id, renewalAddress: reply.RenewalAddress, timeout: time.Duration(reply.TimeoutMs) * time.Millisecond, renewedAt: start, renewedAtWall: wallStart, hasDevice: deviceKey != nil}
 	if ids := *k.openedIDs.Load(); !k.client.IsOwnSession(renewed.id) {
 		ids = slices.Concat(ids[max(0, len(ids)+1-maxRememberedSessions):], []uint64{renewed.id})
 		k.openedIDs.Store(&ids)

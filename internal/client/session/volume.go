@@ -59,7 +59,9 @@ func (c *Client) NewVolumeFromKeyring(name string, opened *keyring.Keyring) *Vol
 func (v *Volume) followRole(opened *keyring.Keyring) {
 	v.isReadOnly.Store(opened.IsReadOnly())
 	if opened.NeedsDeviceKey() {
-		v.Client.meta.RestrictToDevice(uint64(v.ID), v.Client.config.Identity.VerifyingKey())
+		v.Client.restrictToDevice(v.ID)
+	} else {
+		v.Client.restrictAfterUpgrade(v.ID, v.name)
 	}
 }
 

@@ -96,6 +96,8 @@ type Error struct {
 	Message string
 	// Redirect is the leader's address in a NotLeader error, or in the Unavailable that replaces one, if it is known.
 	Redirect string
+	// QuotedCode is that of the cause in a result of NewOutcomeUnknown. It does not cross the network.
+	QuotedCode Code
 }
 
 // New returns an error of class code with a formatted message.
@@ -106,7 +108,9 @@ func New(code Code, format string, arguments ...any) *Error {
 // NewOutcomeUnknown returns the error of a mutation that may have applied. It quotes cause without wrapping it,
 // so that callers cannot mistake it for a definite failure.
 func NewOutcomeUnknown(cause error) error {
-	return New(OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
+	unknown := New(OutcomeUnknown, "the operation may or may not have taken effect: %v", cause)
+	unknown.QuotedCode = GetCode(cause)
+	return unknown
 }
 
 func (e *Error) Error() string {

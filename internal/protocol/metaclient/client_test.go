@@ -55,7 +55,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 
 func (c *fakeCluster) startServer(t *testing.T, name string, role rpc.Role) {
 	server := rpc.NewServer(nil)
-	wire.OpenSession.Handle(server, func(ctx context.Context, _ rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
+	wire.OpenSession.Handle(server, func(ctx context.Context, _ rpc.Peer, _ *wire.SessionRequest) (*wire.Session, error) {
 		c.requestCount.Add(1)
 		if c.stalled.Load() == name {
 			<-ctx.Done()
@@ -89,7 +89,7 @@ func (c *fakeCluster) call(t *testing.T) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	start := time.Now()
-	_, err := metaclient.Call(ctx, c.client, 1, wire.OpenSession, &wire.Empty{})
+	_, err := metaclient.Call(ctx, c.client, 1, wire.OpenSession, &wire.SessionRequest{})
 	return time.Since(start), err
 }
 

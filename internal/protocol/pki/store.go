@@ -76,7 +76,26 @@ func (s *Store) newTLSConfig() *tls.Config {
 // NewExemptingNetwork returns a network that ignores the revocations of the server names that isExempt accepts. The holder of
 // a stolen key can answer on it, and a later revocation or renewal does not affect its connections.
 func (s *Store) NewExemptingNetwork(isExempt func(serverName string) bool) rpc.Network {
-	return rpc.NewCheckedTLSNetwork(s.newTLSConfig(), func(certificate *x509.Certificate) error {
+	return s.newExemptingNetwork(s.newTLSConfig(), isExempt)
+}
+
+// NewAnonymousNetwork is NewExemptingNetwork for a metadata server, but presents a member's certificate for a random key. That
+// has no role, and no revocation covers it.
+func (s *Store) NewAnonymousNetwork(isExempt func(serverName string) bool) rpc.Network {
+	config := s.newTLSConfig()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		publicKey, key, err := ed25519.GenerateKey(nil)
+		if err != nil {
+			return nil, err
+		}
+		chain, err := s.credentials.Load().IssueMember(publicKey)
+		return &tls.Certificate{Certificate: chain, PrivateKey: key}, err
+	}
+	return s.newExemptingNetwork(config, isExempt)
+}
+
+func (s *Store) newExemptingNetwork(config *tls.Config, isExempt func(serverName string) bool) rpc.Network {
+	return rpc.NewCheckedTLSNetwork(config, func(certificate *x509.Certificate) error {
 		if isExempt(certificate.Subject.CommonName) {
 			return nil
 		}

@@ -661,7 +661,10 @@ type SessionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Any server may pass the renewal on to the leader together with others. It needs feature level 3.
-	MayBeBatched  bool `protobuf:"varint,2,opt,name=may_be_batched,json=mayBeBatched,proto3" json:"may_be_batched,omitempty"`
+	MayBeBatched bool `protobuf:"varint,2,opt,name=may_be_batched,json=mayBeBatched,proto3" json:"may_be_batched,omitempty"`
+	// Only for OpenSession, from feature level 4 on: the device of a cluster administrator, with whose roles the session
+	// ends as a member's does. It is recorded for the session id or, if that is 0, for a new one.
+	DeviceKey     []byte `protobuf:"bytes,3,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +711,13 @@ func (x *SessionRequest) GetMayBeBatched() bool {
 		return x.MayBeBatched
 	}
 	return false
+}
+
+func (x *SessionRequest) GetDeviceKey() []byte {
+	if x != nil {
+		return x.DeviceKey
+	}
+	return nil
 }
 
 // RenewSessionsRequest has renewals that clients have sent to another metadata server than the leader.
@@ -1248,9 +1258,11 @@ type ClusterCommand struct {
 	// Not a command: the name in the certificate of the client that asked for a change of access.
 	Caller string `protobuf:"bytes,31,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Opens a session for the client with this certificate name.
-	OpenSession  *string  `protobuf:"bytes,1,opt,name=open_session,json=openSession,proto3,oneof" json:"open_session,omitempty"`
-	EndSessions  []uint64 `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
-	CreateVolume *Volume  `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
+	OpenSession *string `protobuf:"bytes,1,opt,name=open_session,json=openSession,proto3,oneof" json:"open_session,omitempty"`
+	// Accompanies open_session if it has a device_key. Needs feature level 4.
+	SessionDevice *SessionRequest `protobuf:"bytes,160,opt,name=session_device,json=sessionDevice,proto3" json:"session_device,omitempty"`
+	EndSessions   []uint64        `protobuf:"varint,2,rep,packed,name=end_sessions,json=endSessions,proto3" json:"end_sessions,omitempty"`
+	CreateVolume  *Volume         `protobuf:"bytes,3,opt,name=create_volume,json=createVolume,proto3" json:"create_volume,omitempty"`
 	// Applies only if its epoch is one more than the current map's.
 	SetPlacement *PlacementMap `protobuf:"bytes,4,opt,name=set_placement,json=setPlacement,proto3" json:"set_placement,omitempty"`
 	// These two need feature level 3.
@@ -1333,6 +1345,13 @@ func (x *ClusterCommand) GetOpenSession() string {
 		return *x.OpenSession
 	}
 	return ""
+}
+
+func (x *ClusterCommand) GetSessionDevice() *SessionRequest {
+	if x != nil {
+		return x.SessionDevice
+	}
+	return nil
 }
 
 func (x *ClusterCommand) GetEndSessions() []uint64 {
@@ -1781,10 +1800,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12'\n" +
 	"\x0fplacement_epoch\x18\x03 \x01(\x04R\x0eplacementEpoch\x12'\n" +
-	"\x0frenewal_address\x18\x04 \x01(\tR\x0erenewalAddress\"F\n" +
+	"\x0frenewal_address\x18\x04 \x01(\tR\x0erenewalAddress\"e\n" +
 	"\x0eSessionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
-	"\x0emay_be_batched\x18\x02 \x01(\bR\fmayBeBatched\"\x8a\x01\n" +
+	"\x0emay_be_batched\x18\x02 \x01(\bR\fmayBeBatched\x12\x1d\n" +
+	"\n" +
+	"device_key\x18\x03 \x01(\fR\tdeviceKey\"\x8a\x01\n" +
 	"\x14RenewSessionsRequest\x12A\n" +
 	"\brenewals\x18\x01 \x03(\v2%.blindfs.RenewSessionsRequest.RenewalR\brenewals\x1a/\n" +
 	"\aRenewal\x12\x0e\n" +
@@ -1843,12 +1864,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0finclude_deleted\x18Z \x01(\bR\x0eincludeDeleted\x120\n" +
 	"\x14retained_grant_epoch\x18[ \x01(\rR\x12retainedGrantEpoch\x12+\n" +
 	"\x11supports_renewals\x18\\ \x01(\bR\x10supportsRenewals\x12\x1a\n" +
-	"\bsnapshot\x18] \x01(\x04R\bsnapshot\"\x82\b\n" +
+	"\bsnapshot\x18] \x01(\x04R\bsnapshot\"\xc3\b\n" +
 	"\x0eClusterCommand\x12+\n" +
 	"\tset_quota\x18\x1e \x01(\v2\x0e.blindfs.QuotaR\bsetQuota\x12J\n" +
 	"\x13change_quota_shares\x18  \x01(\v2\x1a.blindfs.QuotaSharesChangeR\x11changeQuotaShares\x12\x16\n" +
 	"\x06caller\x18\x1f \x01(\tR\x06caller\x12&\n" +
-	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12!\n" +
+	"\fopen_session\x18\x01 \x01(\tH\x00R\vopenSession\x88\x01\x01\x12?\n" +
+	"\x0esession_device\x18\xa0\x01 \x01(\v2\x17.blindfs.SessionRequestR\rsessionDevice\x12!\n" +
 	"\fend_sessions\x18\x02 \x03(\x04R\vendSessions\x124\n" +
 	"\rcreate_volume\x18\x03 \x01(\v2\x0f.blindfs.VolumeR\fcreateVolume\x12:\n" +
 	"\rset_placement\x18\x04 \x01(\v2\x15.blindfs.PlacementMapR\fsetPlacement\x12C\n" +
@@ -1936,23 +1958,24 @@ var file_cluster_proto_depIdxs = []int32{
 	22, // 10: blindfs.Volume.role:type_name -> blindfs.Role
 	23, // 11: blindfs.ClusterCommand.set_quota:type_name -> blindfs.Quota
 	24, // 12: blindfs.ClusterCommand.change_quota_shares:type_name -> blindfs.QuotaSharesChange
-	12, // 13: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
-	3,  // 14: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
-	4,  // 15: blindfs.ClusterCommand.change_placement:type_name -> blindfs.PlacementChange
-	15, // 16: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
-	16, // 17: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
-	25, // 18: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
-	26, // 19: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
-	27, // 20: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
-	28, // 21: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
-	29, // 22: blindfs.ClusterCommand.site:type_name -> blindfs.SiteCommand
-	19, // 23: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
-	7,  // 24: blindfs.RenewSessionsResponse.Result.session:type_name -> blindfs.Session
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 13: blindfs.ClusterCommand.session_device:type_name -> blindfs.SessionRequest
+	12, // 14: blindfs.ClusterCommand.create_volume:type_name -> blindfs.Volume
+	3,  // 15: blindfs.ClusterCommand.set_placement:type_name -> blindfs.PlacementMap
+	4,  // 16: blindfs.ClusterCommand.change_placement:type_name -> blindfs.PlacementChange
+	15, // 17: blindfs.ClusterCommand.set_downtimes:type_name -> blindfs.Downtimes
+	16, // 18: blindfs.ClusterCommand.set_session_silences:type_name -> blindfs.SessionSilences
+	25, // 19: blindfs.ClusterCommand.member:type_name -> blindfs.MemberCommand
+	26, // 20: blindfs.ClusterCommand.snapshot:type_name -> blindfs.SnapshotCommand
+	27, // 21: blindfs.ClusterCommand.shard_recovery:type_name -> blindfs.ShardRecovery
+	28, // 22: blindfs.ClusterCommand.record_trash_audit:type_name -> blindfs.AuditEntry
+	29, // 23: blindfs.ClusterCommand.site:type_name -> blindfs.SiteCommand
+	19, // 24: blindfs.SessionSilences.sessions:type_name -> blindfs.SessionSilences.Silence
+	7,  // 25: blindfs.RenewSessionsResponse.Result.session:type_name -> blindfs.Session
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

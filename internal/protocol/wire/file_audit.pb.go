@@ -699,6 +699,286 @@ func (x *ReadFileAuditResponse) GetNames() []*FileAuditName {
 	return nil
 }
 
+// AuditedName is a sealed name that the file audit stores.
+type AuditedName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of its record or FileAuditName, without the volume.
+	Key        []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Parent     []byte `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	File       []byte `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	SealedName []byte `protobuf:"bytes,4,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
+	// Only in a ResealAuditedNamesRequest: what replaces sealed_name, if that is still stored.
+	ResealedName  []byte `protobuf:"bytes,5,opt,name=resealed_name,json=resealedName,proto3" json:"resealed_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditedName) Reset() {
+	*x = AuditedName{}
+	mi := &file_file_audit_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditedName) ProtoMessage() {}
+
+func (x *AuditedName) ProtoReflect() protoreflect.Message {
+	mi := &file_file_audit_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditedName.ProtoReflect.Descriptor instead.
+func (*AuditedName) Descriptor() ([]byte, []int) {
+	return file_file_audit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AuditedName) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AuditedName) GetParent() []byte {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *AuditedName) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *AuditedName) GetSealedName() []byte {
+	if x != nil {
+		return x.SealedName
+	}
+	return nil
+}
+
+func (x *AuditedName) GetResealedName() []byte {
+	if x != nil {
+		return x.ResealedName
+	}
+	return nil
+}
+
+// ListAuditedNamesRequest lists a page of the names that are sealed under an epoch below key_epoch.
+type ListAuditedNamesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// See chain.SignDeviceProof.
+	DeviceProof []byte `protobuf:"bytes,2,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
+	KeyEpoch    uint32 `protobuf:"varint,3,opt,name=key_epoch,json=keyEpoch,proto3" json:"key_epoch,omitempty"`
+	PageToken   []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Asks only for name_count, which a writer may.
+	OmitNames     bool `protobuf:"varint,5,opt,name=omit_names,json=omitNames,proto3" json:"omit_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAuditedNamesRequest) Reset() {
+	*x = ListAuditedNamesRequest{}
+	mi := &file_file_audit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAuditedNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAuditedNamesRequest) ProtoMessage() {}
+
+func (x *ListAuditedNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_file_audit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAuditedNamesRequest.ProtoReflect.Descriptor instead.
+func (*ListAuditedNamesRequest) Descriptor() ([]byte, []int) {
+	return file_file_audit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListAuditedNamesRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ListAuditedNamesRequest) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
+}
+
+func (x *ListAuditedNamesRequest) GetKeyEpoch() uint32 {
+	if x != nil {
+		return x.KeyEpoch
+	}
+	return 0
+}
+
+func (x *ListAuditedNamesRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+func (x *ListAuditedNamesRequest) GetOmitNames() bool {
+	if x != nil {
+		return x.OmitNames
+	}
+	return false
+}
+
+type ListAuditedNamesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Names     []*AuditedName         `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	NameCount uint32                 `protobuf:"varint,2,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
+	// Empty on the last page.
+	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAuditedNamesResponse) Reset() {
+	*x = ListAuditedNamesResponse{}
+	mi := &file_file_audit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAuditedNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAuditedNamesResponse) ProtoMessage() {}
+
+func (x *ListAuditedNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_file_audit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAuditedNamesResponse.ProtoReflect.Descriptor instead.
+func (*ListAuditedNamesResponse) Descriptor() ([]byte, []int) {
+	return file_file_audit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListAuditedNamesResponse) GetNames() []*AuditedName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListAuditedNamesResponse) GetNameCount() uint32 {
+	if x != nil {
+		return x.NameCount
+	}
+	return 0
+}
+
+func (x *ListAuditedNamesResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+// ResealAuditedNamesRequest is idempotent, and also the command. It has at most MaxFileAuditRecords names.
+type ResealAuditedNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	DeviceProof   []byte                 `protobuf:"bytes,2,opt,name=device_proof,json=deviceProof,proto3" json:"device_proof,omitempty"`
+	Names         []*AuditedName         `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResealAuditedNamesRequest) Reset() {
+	*x = ResealAuditedNamesRequest{}
+	mi := &file_file_audit_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResealAuditedNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResealAuditedNamesRequest) ProtoMessage() {}
+
+func (x *ResealAuditedNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_file_audit_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResealAuditedNamesRequest.ProtoReflect.Descriptor instead.
+func (*ResealAuditedNamesRequest) Descriptor() ([]byte, []int) {
+	return file_file_audit_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ResealAuditedNamesRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ResealAuditedNamesRequest) GetDeviceProof() []byte {
+	if x != nil {
+		return x.DeviceProof
+	}
+	return nil
+}
+
+func (x *ResealAuditedNamesRequest) GetNames() []*AuditedName {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_file_audit_proto protoreflect.FileDescriptor
 
 const file_file_audit_proto_rawDesc = "" +
@@ -774,7 +1054,31 @@ const file_file_audit_proto_rawDesc = "" +
 	"\x15ReadFileAuditResponse\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.blindfs.FileAuditBatchR\abatches\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12,\n" +
-	"\x05names\x18\x03 \x03(\v2\x16.blindfs.FileAuditNameR\x05namesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x05names\x18\x03 \x03(\v2\x16.blindfs.FileAuditNameR\x05names\"\x91\x01\n" +
+	"\vAuditedName\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\fR\x04file\x12\x1f\n" +
+	"\vsealed_name\x18\x04 \x01(\fR\n" +
+	"sealedName\x12#\n" +
+	"\rresealed_name\x18\x05 \x01(\fR\fresealedName\"\xaf\x01\n" +
+	"\x17ListAuditedNamesRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
+	"\fdevice_proof\x18\x02 \x01(\fR\vdeviceProof\x12\x1b\n" +
+	"\tkey_epoch\x18\x03 \x01(\rR\bkeyEpoch\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"omit_names\x18\x05 \x01(\bR\tomitNames\"\x8d\x01\n" +
+	"\x18ListAuditedNamesResponse\x12*\n" +
+	"\x05names\x18\x01 \x03(\v2\x14.blindfs.AuditedNameR\x05names\x12\x1d\n" +
+	"\n" +
+	"name_count\x18\x02 \x01(\rR\tnameCount\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\"\x82\x01\n" +
+	"\x19ResealAuditedNamesRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
+	"\fdevice_proof\x18\x02 \x01(\fR\vdeviceProof\x12*\n" +
+	"\x05names\x18\x03 \x03(\v2\x14.blindfs.AuditedNameR\x05namesB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_file_audit_proto_rawDescOnce sync.Once
@@ -789,17 +1093,21 @@ func file_file_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_file_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_file_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_file_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_file_audit_proto_goTypes = []any{
-	(FileAuditRecord_Action)(0),    // 0: blindfs.FileAuditRecord.Action
-	(*FileAuditRecord)(nil),        // 1: blindfs.FileAuditRecord
-	(*FileAuditDevice)(nil),        // 2: blindfs.FileAuditDevice
-	(*FileAuditBatch)(nil),         // 3: blindfs.FileAuditBatch
-	(*RecordFileAuditRequest)(nil), // 4: blindfs.RecordFileAuditRequest
-	(*ExpireFileAuditCommand)(nil), // 5: blindfs.ExpireFileAuditCommand
-	(*FileAuditName)(nil),          // 6: blindfs.FileAuditName
-	(*ReadFileAuditRequest)(nil),   // 7: blindfs.ReadFileAuditRequest
-	(*ReadFileAuditResponse)(nil),  // 8: blindfs.ReadFileAuditResponse
+	(FileAuditRecord_Action)(0),       // 0: blindfs.FileAuditRecord.Action
+	(*FileAuditRecord)(nil),           // 1: blindfs.FileAuditRecord
+	(*FileAuditDevice)(nil),           // 2: blindfs.FileAuditDevice
+	(*FileAuditBatch)(nil),            // 3: blindfs.FileAuditBatch
+	(*RecordFileAuditRequest)(nil),    // 4: blindfs.RecordFileAuditRequest
+	(*ExpireFileAuditCommand)(nil),    // 5: blindfs.ExpireFileAuditCommand
+	(*FileAuditName)(nil),             // 6: blindfs.FileAuditName
+	(*ReadFileAuditRequest)(nil),      // 7: blindfs.ReadFileAuditRequest
+	(*ReadFileAuditResponse)(nil),     // 8: blindfs.ReadFileAuditResponse
+	(*AuditedName)(nil),               // 9: blindfs.AuditedName
+	(*ListAuditedNamesRequest)(nil),   // 10: blindfs.ListAuditedNamesRequest
+	(*ListAuditedNamesResponse)(nil),  // 11: blindfs.ListAuditedNamesResponse
+	(*ResealAuditedNamesRequest)(nil), // 12: blindfs.ResealAuditedNamesRequest
 }
 var file_file_audit_proto_depIdxs = []int32{
 	0, // 0: blindfs.FileAuditRecord.action:type_name -> blindfs.FileAuditRecord.Action
@@ -808,11 +1116,13 @@ var file_file_audit_proto_depIdxs = []int32{
 	3, // 3: blindfs.RecordFileAuditRequest.batches:type_name -> blindfs.FileAuditBatch
 	3, // 4: blindfs.ReadFileAuditResponse.batches:type_name -> blindfs.FileAuditBatch
 	6, // 5: blindfs.ReadFileAuditResponse.names:type_name -> blindfs.FileAuditName
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 6: blindfs.ListAuditedNamesResponse.names:type_name -> blindfs.AuditedName
+	9, // 7: blindfs.ResealAuditedNamesRequest.names:type_name -> blindfs.AuditedName
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_file_audit_proto_init() }
@@ -826,7 +1136,7 @@ func file_file_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_file_audit_proto_rawDesc), len(file_file_audit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

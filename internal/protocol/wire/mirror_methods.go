@@ -10,7 +10,9 @@ const MaxTreeRecords = 128
 
 // Methods of the mirror. The cluster group serves the first four.
 var (
-	GetSite             = rpc.NewMethod[GetSiteRequest, Site](240, "GetSite", rpc.RoleMeta, rpc.RoleClient, rpc.RoleMeta)
+	GetSite = rpc.NewMethod[GetSiteRequest, Site](240, "GetSite", rpc.RoleMeta, rpc.RoleClient, rpc.RoleMeta)
+	// GetSiteEpoch ignores its request, and gives every certificate the fields that a fence needs. Earlier releases lack it.
+	GetSiteEpoch        = rpc.NewMethod[GetSiteRequest, Site](264, "GetSiteEpoch", rpc.RoleMeta, rpc.RoleClient)
 	ChangeSite          = rpc.NewMethod[SiteCommand, SiteResponse](241, "ChangeSite", rpc.RoleMeta, rpc.RoleClient, rpc.RoleMeta)
 	ReadCatalog         = rpc.NewMethod[ReadCatalogRequest, CatalogPage](242, "ReadCatalog", rpc.RoleMeta, rpc.RoleClient)
 	ListMirroredVolumes = rpc.NewMethod[ListMirroredVolumesRequest, ListMirroredVolumesResponse](243, "ListMirroredVolumes", rpc.RoleMeta, rpc.RoleClient)

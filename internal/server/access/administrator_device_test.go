@@ -19,11 +19,14 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/meta"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
-const matterName = "matter"
+const (
+	matterName = "matter"
+	// sessionEndDelay is the time in which the shards learn that a session has ended.
+	sessionEndDelay = 2 * time.Second
+)
 
 // createMatter lets alice administer the group and create a volume, which the cluster's administrator has only through the group.
 func (f *firm) createMatter(groupRole wire.Role) format.FileID {
@@ -41,20 +44,22 @@ func (f *firm) openMatter(device *client.Client) *client.Volume {
 	return volume
 }
 
+var administratorRemovals = map[string]func(f *firm) error{
+	"group remove": func(f *firm) error {
+		return f.alice.RemoveFromGroup(f.Context(), groupName, []string{keyring.AdministratorName})
+	},
+	"member deny": func(f *firm) error {
+		_, err := f.alice.Deny(f.Context(), matterName, keyring.AdministratorName)
+		return err
+	},
+	"person disable": func(f *firm) error {
+		_, err := f.operator.Disable(f.Context(), keyring.AdministratorName, member.DisableOptions{Device: "primary"})
+		return err
+	},
+}
+
 func TestAdministratorLosesFilesWithItsRole(t *testing.T) {
-	for name, remove := range map[string]func(f *firm) error{
-		"group remove": func(f *firm) error {
-			return f.alice.RemoveFromGroup(f.Context(), groupName, []string{keyring.AdministratorName})
-		},
-		"member deny": func(f *firm) error {
-			_, err := f.alice.Deny(f.Context(), matterName, keyring.AdministratorName)
-			return err
-		},
-		"person disable": func(f *firm) error {
-			_, err := f.operator.Disable(f.Context(), keyring.AdministratorName, member.DisableOptions{Device: "primary"})
-			return err
-		},
-	} {
+	for name, remove := range administratorRemovals {
 		t.Run(name, func(t *testing.T) {
 			runWithFirm(t, func(f *firm) {
 				ctx := f.Context()
@@ -95,7 +100,10 @@ func TestAdministratorLosesVolumeOpenedBeforeUpgrade(t *testing.T) {
 		require.NoError(t, f.administrator.CreateGroup(ctx, groupName))
 		f.alice = f.addToGroup("alice")
 		file := f.createMatter(wire.Role_WRITER)
-		openedBefore := f.openMatter(f.administrator)
+		openedBefore, exclusive := f.openMatter(f.administrator), lock.Lock{Mode: lock.Exclusive, Last: 9}
+		conflict, err := openedBefore.SetLock(ctx, file, exclusive)
+		require.NoError(t, err)
+		require.Nil(t, conflict)
 
 		maxLevel = format.FeatureLevel4
 		for _, node := range cluster.Meta {
@@ -104,27 +112,45 @@ func TestAdministratorLosesVolumeOpenedBeforeUpgrade(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		openedAfter := f.openMatter(cluster.Dial("restarted", nil))
+		conflict, err = f.openMatter(f.alice).SetLock(ctx, file, exclusive)
+		require.NoError(t, err)
+		require.NotNil(t, conflict, "the session outlasts the upgrade")
 		require.NoError(t, f.alice.RemoveFromGroup(ctx, groupName, []string{keyring.AdministratorName}))
-		_, err := readFile(t, openedAfter, file)
+		_, err = readFile(t, openedAfter, file)
 		require.ErrorIs(t, err, errcode.PermissionDenied)
 		_, err = readFile(t, openedBefore, file)
-		knownbug.ExpectFailure(t, "chk3", func(t require.TestingT) { require.ErrorIs(t, err, errcode.PermissionDenied) })
+		require.ErrorIs(t, err, errcode.PermissionDenied)
+		time.Sleep(sessionEndDelay)
+		conflict, err = f.openMatter(f.alice).SetLock(ctx, file, exclusive)
+		require.NoError(t, err)
+		require.Nil(t, conflict)
 	})
 }
 
-func TestWallEndsLocksOfAdministrator(t *testing.T) {
-	runWithFirm(t, func(f *firm) {
-		ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
-		file, volume := f.createMatter(wire.Role_WRITER), f.openMatter(f.administrator)
-		conflict, err := volume.SetLock(ctx, file, exclusive)
-		require.NoError(f, err)
-		require.Nil(f, conflict)
-		_, err = f.alice.Deny(ctx, matterName, keyring.AdministratorName)
-		require.NoError(f, err)
-		conflict, err = f.openMatter(f.alice).SetLock(ctx, file, exclusive)
-		require.NoError(f, err)
-		knownbug.ExpectFailure(f, "chk4", func(t require.TestingT) { require.Nil(t, conflict) })
-	})
+func TestRemovalEndsLocksOfAdministrator(t *testing.T) {
+	for name, remove := range administratorRemovals {
+		t.Run(name, func(t *testing.T) {
+			runWithFirm(t, func(f *firm) {
+				ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
+				file, keyless, locker := f.createMatter(wire.Role_WRITER), f.cluster.Dial("keyless", nil), f.cluster.Dial("locker", nil)
+				keylessSession, err := keyless.GetSessionID(ctx)
+				require.NoError(f, err)
+				_, err = locker.GetSessionID(ctx) // It precedes the first volume, so it has no device yet.
+				require.NoError(f, err)
+				conflict, err := f.openMatter(locker).SetLock(ctx, file, exclusive)
+				require.NoError(f, err)
+				require.Nil(f, conflict)
+
+				require.NoError(f, remove(f))
+				time.Sleep(sessionEndDelay)
+				conflict, err = f.openMatter(f.alice).SetLock(ctx, file, exclusive)
+				require.NoError(f, err)
+				require.Nil(f, conflict)
+				_, err = session.CallCluster(ctx, keyless.Client, wire.RenewSession, &wire.SessionRequest{Id: keylessSession})
+				require.NoError(f, err, "the session of a backup stays")
+			})
+		})
+	}
 }
 
 func TestAdministratorThatIsReaderChangesNothing(t *testing.T) {

@@ -419,3 +419,33 @@ func TestDisablingCoversDeviceApprovedUnderOtherName(t *testing.T) {
 		knownbug.ExpectFailure(f, "wall1", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
+
+func TestWallCoversDeviceApprovedUnderOtherName(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, owner := f.Context(), f.inviteAndEnrol("olga", wire.Role_ADMIN)
+		secondDevice, _ := f.cluster.AddMember(owner, volumeName, "scanner", wire.Role_READER)
+		require.NoError(f, owner.GrantPerson(ctx, volumeName, "bob", wire.Role_READER))
+		_, err := f.administrator.Deny(ctx, volumeName, "olga")
+		require.NoError(f, err)
+		approved, err := f.administrator.ListDevicesApprovedBy(ctx, volumeName, "olga")
+		require.NoError(f, err)
+		require.Len(f, approved, 1)
+		require.Equal(f, "scanner", approved[0].MemberName)
+
+		_, err = secondDevice.OpenVolume(ctx, volumeName)
+		knownbug.ExpectFailure(f, "wall1", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+func TestFalseRenewalLocksNobodyOut(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator := cluster.Dial("first", nil)
+		writer, _ := cluster.AddMember(administrator, volumeName, "writer", wire.Role_WRITER)
+		reader, _ := cluster.AddMember(administrator, volumeName, "reader", wire.Role_READER)
+		cluster.AddMember(administrator, volumeName, "leaver", wire.Role_WRITER)
+		disableMember(t, administrator, "leaver")
+		renewalErr := sendRenewal(t, writer, administrator, func([]keyring.Device) {}, func([]byte) []byte { return []byte("false") })
+		_, err := reader.OpenVolume(t.Context(), volumeName)
+		knownbug.ExpectFailure(t, "renew1", func(t require.TestingT) { require.NoError(t, err, "the renewal returned %v", renewalErr) })
+	})
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -89,31 +90,71 @@ func TestRekeyResealsRemovedNamesInFileAudit(t *testing.T) {
 		ctx, paths := f.Context(), f.openPaths(f.administrator)
 		volume, err := f.administrator.Client.OpenVolume(ctx, volumeName)
 		require.NoError(f, err)
-		require.NoError(f, paths.WriteFile(ctx, "/brief", nil, 0o644))
+		require.NoError(f, paths.WriteFile(ctx, "/draft", nil, 0o644))
+		require.NoError(f, paths.Rename(ctx, "/draft", "/brief"))
 		require.NoError(f, paths.Remove(ctx, "/brief"))
-		readSealedNames := func() (sealedNames [][]byte) {
+		// listEpochs reads the names through other methods than a rekey does.
+		listEpochs := func() (epochs []uint32) {
 			request := &wire.ReadFileAuditRequest{Volume: uint64(volume.ID), DeviceProof: f.administrator.SignDeviceProof(uint64(volume.ID))}
 			response, err := session.Call(ctx, f.administrator.Client, volume.Shard, wire.ReadFileAudit, request)
 			require.NoError(f, err)
-			for _, batch := range response.Batches {
-				for _, record := range batch.Records {
-					if record.Action == wire.FileAuditRecord_REMOVE {
-						sealedNames = append(sealedNames, record.SealedName)
-					}
+			for _, record := range response.Batches[0].Records {
+				if len(record.SealedName) > 0 {
+					epochs, request.Files = append(epochs, seal.GetEpoch(record.SealedName)), [][]byte{record.File}
 				}
 			}
-			return sealedNames
+			response, err = session.Call(ctx, f.administrator.Client, volume.Shard, wire.ReadFileAudit, request)
+			require.NoError(f, err)
+			trash, err := session.Call(ctx, f.administrator.Client, volume.Shard, wire.ListTrash, &wire.ListTrashRequest{Volume: request.Volume})
+			require.NoError(f, err)
+			return append(epochs, seal.GetEpoch(response.Names[0].SealedName), seal.GetEpoch(trash.Records[0].RenamedSealedName))
 		}
-		oldNames := readSealedNames()
-		require.Len(f, oldNames, 1)
-		require.NotEmpty(f, oldNames[0])
+		require.Equal(f, []uint32{1, 1, 1, 1}, listEpochs())
 		require.NoError(f, f.administrator.RotateKey(ctx, volumeName))
-		epoch, err := openVolume(f.T, f.administrator).Rekey(ctx, &namespace.RekeyProgress{})
+		_, err = openVolume(f.T, f.administrator).Rekey(ctx, &namespace.RekeyProgress{})
 		require.NoError(f, err)
-		require.Greater(f, epoch, uint32(1))
 
-		newNames := readSealedNames()
-		knownbug.ExpectFailure(f, "audit2-names", func(t require.TestingT) { require.NotContains(t, newNames, oldNames[0]) })
+		require.Equal(f, []uint32{2, 2, 2, 2}, listEpochs())
+		records, err := paths.ReadFileAudit(ctx, vfs.FileAuditFilter{})
+		require.NoError(f, err)
+		require.True(f, slices.ContainsFunc(records, func(r vfs.FileAuditRecord) bool { return r.PreviousPath == "/draft" && r.Path == "/brief" }), records)
+	})
+}
+
+func TestWriterRekeysOnlyIfFileAuditHasNoRetiredName(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithFirm(t, func(f *firm) {
+		ctx, paths := f.Context(), f.openPaths(f.alice)
+		require.NoError(f, paths.WriteFile(ctx, "/0", nil, 0o644))
+		for index := range wire.MaxFileAuditRecords + 1 { // They fill two pages.
+			require.NoError(f, paths.Rename(ctx, fmt.Sprint("/", index), fmt.Sprint("/", index+1)))
+		}
+		require.NoError(f, f.administrator.RotateKey(ctx, volumeName))
+		_, err := openVolume(f.T, f.alice).Rekey(ctx, &namespace.RekeyProgress{})
+		require.ErrorIs(f, err, errcode.PermissionDenied)
+
+		var progress namespace.RekeyProgress
+		_, err = openVolume(f.T, f.administrator).Rekey(ctx, &progress)
+		require.NoError(f, err)
+		require.EqualValues(f, wire.MaxFileAuditRecords+2, progress.ValueCount.Load(), "each record, and the source of the last rename")
+		_, err = openVolume(f.T, f.alice).Rekey(ctx, &progress)
+		require.NoError(f, err)
+	})
+}
+
+func TestFileAuditHasReadBeforeCrashOfServers(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx := f.Context()
+		require.NoError(f, f.openPaths(f.alice).WriteFile(ctx, "/brief", []byte("text"), 0o644))
+		_, err := f.openPaths(f.bob).ReadFile(ctx, "/brief")
+		require.NoError(f, err)
+		f.cluster.CrashAll()
+		for _, node := range f.cluster.GetNodes() {
+			node.Start()
+		}
+		records, err := f.openPaths(f.administrator).ReadFileAudit(ctx, vfs.FileAuditFilter{Member: "bob"})
+		require.NoError(f, err)
+		knownbug.ExpectFailure(f, "audit1", func(t require.TestingT) { require.NotEmpty(t, records) })
 	})
 }
 

@@ -103,7 +103,7 @@ func fuzzRequests(f *testing.F, sender rpc.Peer, seedCount uint64, excludedMetho
 				c.sendRaw(method, arbitrary)
 			}
 			openSession := func() {
-				session, err := metaclient.Call(t.Context(), administrator.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+				session, err := metaclient.Call(t.Context(), administrator.meta, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{})
 				require.NoError(t, err)
 				m.session = session.Id
 			}

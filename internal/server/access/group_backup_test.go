@@ -142,10 +142,8 @@ func TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember(t *testing.T) {
 		_, remainder, err := administrator.PlanSync(ctx, rows, member.SyncOptions{})
 		require.NoError(f, err)
 		_, openErr := dialTarget("desktop", desktop).OpenVolume(ctx, matterName)
-		knownbug.ExpectFailure(f, "rst4-direct", func(t require.TestingT) {
-			if openErr != nil {
-				require.ErrorContains(t, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
-			}
-		})
+		if openErr != nil {
+			require.ErrorContains(f, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
+		}
 	})
 }

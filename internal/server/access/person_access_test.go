@@ -2,7 +2,10 @@ package access_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +18,10 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
 func TestRevocationOfEnrolledDeviceNamesDisabling(t *testing.T) {
@@ -237,5 +242,58 @@ func TestLockIsReleasedInDeletedVolume(t *testing.T) {
 		conflict, err := openVolume(f.T, f.alice).SetLock(ctx, file, exclusive)
 		require.NoError(f, err)
 		require.Nil(f, conflict)
+	})
+}
+
+// Each group loses one person and gains the other.
+func TestSyncKeepsLocksOfPeopleWhoSwapGroups(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
+		synchronize := func(text string) {
+			changes, _, err := f.planSync(text, member.SyncOptions{})
+			require.NoError(f, err)
+			require.NoError(f, f.administrator.ApplySync(ctx, changes))
+		}
+		synchronize("alice,team\nbob,tax")
+		require.NoError(f, f.administrator.GrantGroup(ctx, volumeName, "tax", wire.Role_WRITER))
+		var files []format.FileID
+		for index, device := range []*client.Client{f.alice, f.bob} {
+			volume := openVolume(f.T, device)
+			files = append(files, createFile(f.T, volume, fmt.Sprint(index), nil))
+			_, err := volume.SetLock(ctx, files[index], exclusive)
+			require.NoError(f, err)
+		}
+
+		synchronize("alice,tax\nbob,team")
+		time.Sleep(sessionEndDelay)
+		for _, file := range files {
+			conflict, err := openVolume(f.T, f.administrator).TestLock(ctx, file, exclusive)
+			require.NoError(f, err)
+			require.NotNil(f, conflict)
+		}
+	})
+}
+
+func TestRoleChangeOutlastsCrashOfLeader(t *testing.T) {
+	var crash atomic.Pointer[func(*simcluster.Node)]
+	observe := func(server *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if _, isAddition := request.(*wire.AddMembersRequest); isAddition {
+			if run := crash.Swap(nil); run != nil {
+				(*run)(server)
+			}
+		}
+	}
+	simcluster.Run(t, simcluster.Options{Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+		administrator := cluster.Dial("first", nil)
+		bob, _ := cluster.AddPersonDevice(administrator, "bob", "bob")
+		require.NoError(t, administrator.GrantPerson(t.Context(), volumeName, "bob", wire.Role_READER))
+		var crashing sync.WaitGroup
+		defer crashing.Wait()
+		crash.Store(new(func(server *simcluster.Node) {
+			crashing.Go(func() { server.Crash(); server.Start() })
+			time.Sleep(time.Millisecond) // The request gets no answer.
+		}))
+		require.NoError(t, administrator.GrantPerson(t.Context(), volumeName, "bob", wire.Role_WRITER))
+		createFile(t, openVolume(t, bob), "brief", nil)
 	})
 }

@@ -45,7 +45,7 @@ type Requirement struct {
 	NewestKeyEpoch uint32
 	// AllowsExposedKey lets a reader, which cannot renew a key, seal the request under an exposed one.
 	AllowsExposedKey bool
-	// IsRelease admits a cluster administrator whose device has lost its role. No removal ends its sessions.
+	// IsRelease admits a cluster administrator whose device has lost its role, in a session that has not recorded that device.
 	IsRelease bool
 	// IsPut admits a cluster administrator to a standby.
 	IsPut bool
@@ -189,6 +189,7 @@ func listRules() []rule {
 			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
 		}),
 		newScopeRule(wire.GetSite, ScopeEnrolled),
+		newScopeRule(wire.GetSiteEpoch, ScopeAny),
 		newScopeRule(wire.ReadCatalog, ScopeCluster),
 		newScopeRule(wire.ListMirroredVolumes, ScopeCluster),
 		newScopeRule(wire.ListChangedVolumes, ScopeCluster),
@@ -312,6 +313,16 @@ func listRules() []rule {
 		newRoleRule(wire.PurgeTrash, admin),
 		newRoleRule(wire.SetTrashPolicy, admin),
 		newRoleRule(wire.ReadFileAudit, admin),
+		newRule(wire.ListAuditedNames, func(r *wire.ListAuditedNamesRequest) Requirement {
+			return RequireRole(getWriterRole(!r.OmitNames), r.Volume)
+		}),
+		newRule(wire.ResealAuditedNames, func(r *wire.ResealAuditedNamesRequest) Requirement {
+			requirement := RequireRole(admin, r.Volume)
+			for _, name := range r.Names {
+				requirement = requirement.WithSealed(name.GetResealedName())
+			}
+			return requirement
+		}),
 
 		newRoleRule(wire.CreateInvitation, admin),
 		newRevocationRule(wire.ListInvitations),
@@ -388,9 +399,9 @@ func getCommitRequirement(request *wire.CommitRequest) Requirement {
 	return requirement
 }
 
-// getWriterRole keeps a writer from resealing the trash, because no server can tell a reseal from an erasure.
-func getWriterRole(changesTrash bool) wire.Role {
-	if changesTrash {
+// getWriterRole keeps a writer from resealing the trash and the file audit, because no server can tell a reseal from an erasure.
+func getWriterRole(changesHistory bool) wire.Role {
+	if changesHistory {
 		return wire.Role_ADMIN
 	}
 	return wire.Role_WRITER

@@ -61,7 +61,7 @@ func newCaller(t *testing.T, cluster *simcluster.Cluster, config client.Config) 
 	c.meta = metaclient.New(c.pool, config.MetaAddresses)
 	_, err := c.meta.GetCluster(t.Context())
 	require.NoError(t, err)
-	session, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+	session, err := metaclient.Call(t.Context(), c.meta, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{})
 	require.NoError(t, err)
 	c.session = session.Id
 	return c
@@ -183,6 +183,12 @@ func listProbes(volume uint64) []probe {
 		newDeviceProbe(wire.ReadFileAudit, volume, func(proof []byte) *wire.ReadFileAuditRequest {
 			return &wire.ReadFileAuditRequest{Volume: volume, DeviceProof: proof}
 		}),
+		newDeviceProbe(wire.ListAuditedNames, volume, func(proof []byte) *wire.ListAuditedNamesRequest {
+			return &wire.ListAuditedNamesRequest{Volume: volume, DeviceProof: proof}
+		}),
+		newDeviceProbe(wire.ResealAuditedNames, volume, func(proof []byte) *wire.ResealAuditedNamesRequest {
+			return &wire.ResealAuditedNamesRequest{Volume: volume, DeviceProof: proof}
+		}),
 		newProbe(wire.SetSnapshotSchedule, volumeAdministrator, &wire.SnapshotSchedule{Volume: volume}),
 		newProbe(wire.PlaceHold, volumeAdministrator, &wire.PlaceHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
 		newProbe(wire.ReleaseHold, volumeAdministrator, &wire.ReleaseHoldRequest{Snapshot: &wire.SnapshotReference{Volume: volume}}),
@@ -249,11 +255,12 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.GetPerson, outsider, &wire.GetPersonRequest{}),
 		newProbe(wire.ListMissingGrants, outsider, &wire.ListMissingGrantsRequest{}),
 		newProbe(wire.FindAccessGaps, outsider, &wire.FindAccessGapsRequest{}),
-		newProbe(wire.OpenSession, outsider, empty),
+		newProbe(wire.OpenSession, outsider, &wire.SessionRequest{}),
 		newProbe(wire.ListVolumes, outsider, &wire.ListVolumesRequest{}),
 		newSessionProbe(wire.RenewSession, outsider, func(id operation) *wire.SessionRequest { return &wire.SessionRequest{Id: id.Session} }),
 
 		newProbe(wire.BeginMutation, revoked, empty),
+		newProbe(wire.GetSiteEpoch, revoked, &wire.GetSiteRequest{}),
 		newProbe(wire.GetReceiptKey, revoked, &wire.ReceiptKeyRequest{}),
 		newProbe(wire.RedeemInvitation, revoked, &wire.RedeemInvitationRequest{}),
 		newSessionProbe(wire.Abort, revoked, func(id operation) *wire.AbortRequest { return &wire.AbortRequest{Operation: id} }),

@@ -166,7 +166,7 @@ func TestEveryMethodEnforcesRoleInRestoredVolume(t *testing.T) {
 				if p.needsRole() && !isConfirmed {
 					p.lowest = clusterAdministrator
 				}
-				if needsDevice := slices.Contains([]string{wire.PurgeTrash.Name(), wire.SetTrashPolicy.Name(), wire.ReadFileAudit.Name()}, p.methodName); needsDevice && !isConfirmed {
+				if needsDevice := slices.Contains([]string{wire.PurgeTrash.Name(), wire.SetTrashPolicy.Name(), wire.ReadFileAudit.Name(), wire.ListAuditedNames.Name(), wire.ResealAuditedNames.Name()}, p.methodName); needsDevice && !isConfirmed {
 					p.lowest++ // Every device is suspended.
 				}
 				p.assertLowestLevel(t, callers, p.lowest)

@@ -94,11 +94,23 @@ func (w *Writer) AddRecord(record *wire.FileAuditRecord, serviceTime time.Durati
 // AddEntryRecord is AddRecord for a rename or removal. It equals only one of the same entry, whose name has nameHash, so no
 // name of the file is lost.
 func (w *Writer) AddEntryRecord(record *wire.FileAuditRecord, serviceTime time.Duration, nameHash []byte) {
+	if record.Action == wire.FileAuditRecord_REMOVE {
+		w.forgetRemoval(record.Parent)
+	}
 	entryHash := sha256.Sum256(slices.Concat(record.Parent, nameHash))
 	if w.addRecord(record, serviceTime, entryHash[:format.IDSize]); record.Action == wire.FileAuditRecord_RENAME {
 		w.updateName(record.File, func(name *wire.FileAuditName) {
 			name.RenamedParent, name.RenamedSealedName = record.Parent, record.SealedName
 		})
+	}
+}
+
+// forgetRemoval clears the removed entry of a directory that exists again. So a name gets only a parent that has none, and
+// the names form no cycle, whose reference counts would never reach 0.
+func (w *Writer) forgetRemoval(directory []byte) {
+	if stored := wire.DecodeStored[wire.FileAuditName](w.tx.Get(encodeVolumeKey(prefixName, w.volume, directory))); len(stored.GetParent()) > 0 {
+		w.updateName(directory, func(name *wire.FileAuditName) { name.Parent, name.SealedName = nil, nil })
+		w.releaseName(stored.Parent)
 	}
 }
 

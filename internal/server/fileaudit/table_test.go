@@ -216,3 +216,19 @@ func TestPrefetchEvictsNothing(t *testing.T) {
 		require.EqualValues(t, 1, device.EvictedCount)
 	})
 }
+
+// Directory 1 is removed from 2 and restored. Then 2 moves into 1, and is removed from there.
+func TestNamesOfMutuallyRemovedDirectoriesExpire(t *testing.T) {
+	runInTransaction(t, func(tx kv.Writer) {
+		w := NewWriter(tx, testVolume, &wire.FileAuditDevice{Principal: "writer"})
+		w.AddEntryRecord(newRemoval(1, 2), 0, nil)
+		w.AddEntryRecord(newRemoval(2, 1), 0, nil)
+		w.Flush()
+		command, _ := FindExpired(tx, nil, Retention+time.Hour)
+		require.NoError(t, ApplyExpiry(tx, command))
+		tx.Scan(nil, nil, func(key, _ []byte) bool {
+			t.Errorf("key %x outlasts the records", key)
+			return true
+		})
+	})
+}

@@ -278,7 +278,7 @@ func TestClientIsForwardedThroughTunnel(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		_, err := metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+		_, err := metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{})
 		require.NoError(t, err)
 		require.Equal(t, "meta1", f.getClusterGroupStatus().Leader)
 	})

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -35,6 +36,8 @@ func (s *Server) registerFileAudit() {
 	s.rpcServer.SetAuthorizer(s.fileAudit)
 	wire.RecordFileAudit.Handle(s.rpcServer, s.handleRecordFileAudit)
 	wire.ReadFileAudit.Handle(s.rpcServer, s.handleReadFileAudit)
+	wire.ListAuditedNames.Handle(s.rpcServer, s.handleListAuditedNames)
+	wire.ResealAuditedNames.Handle(s.rpcServer, s.handleResealAuditedNames)
 }
 
 // DrainFileAudit precedes the Close of a clean stop.
@@ -80,6 +83,19 @@ func (s *Server) handleReadFileAudit(ctx context.Context, _ rpc.Peer, request *w
 		return nil, err
 	}
 	return serveRead(ctx, s.getVolumeShard(request.Volume), request, fileaudit.Read)
+}
+
+func (s *Server) handleListAuditedNames(ctx context.Context, _ rpc.Peer, request *wire.ListAuditedNamesRequest) (*wire.ListAuditedNamesResponse, error) {
+	return serveRead(ctx, s.getVolumeShard(request.Volume), request, fileaudit.ListNames)
+}
+
+func (s *Server) handleResealAuditedNames(ctx context.Context, _ rpc.Peer, request *wire.ResealAuditedNamesRequest) (*wire.Empty, error) {
+	if err := cmp.Or(fileaudit.ValidateReseal(request), s.features.RequireLevel(ctx, format.FeatureLevel4)); err != nil {
+		return nil, err
+	}
+	request.DeviceProof = nil // A reader of the log could use it again.
+	_, err := proposeCommand[wire.Empty](ctx, s.getVolumeShard(request.Volume), kindResealAuditedNames, request)
+	return &wire.Empty{}, err
 }
 
 // hasInode implements fileaudit.InodeFinder.

@@ -180,7 +180,7 @@ func TestClientThatIgnoresAddedShardsIsRefused(t *testing.T) {
 		o.addShards(3)
 		_, err := metaclient.Call(t.Context(), o.Meta(), format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{})
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
-		abort := &wire.AbortRequest{Shard: 1, Operation: &wire.OperationID{Session: callCluster(o, wire.OpenSession, &wire.Empty{}).Id, Sequence: 1, Nonce: 1}}
+		abort := &wire.AbortRequest{Shard: 1, Operation: &wire.OperationID{Session: callCluster(o, wire.OpenSession, &wire.SessionRequest{}).Id, Sequence: 1, Nonce: 1}}
 		_, err = metaclient.Call(t.Context(), o.Meta(), 1, wire.Abort, abort)
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
 		abort.SupportsAddedShards = true

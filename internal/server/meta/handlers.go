@@ -48,6 +48,7 @@ func (s *Server) registerHandlers() {
 	wire.FenceQuotaShare.Handle(s.rpcServer, s.handleFenceQuotaShare)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)
 	wire.RenewMemberCertificate.Handle(s.rpcServer, s.config.Credentials.HandleMemberRenewal)
+	wire.GetSiteEpoch.Handle(s.rpcServer, s.handleGetSiteEpoch)
 	wire.GetMetaStats.Handle(s.rpcServer, s.handleGetStats)
 }
 

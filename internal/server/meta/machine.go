@@ -54,6 +54,7 @@ const (
 	kindEnableStripeRecords commandKind = 0x3b // wire.Empty
 	kindRecordFileAudit     commandKind = 0x3c // wire.RecordFileAuditRequest
 	kindExpireFileAudit     commandKind = 0x3d // wire.ExpireFileAuditCommand
+	kindResealAuditedNames  commandKind = 0x3e // wire.ResealAuditedNamesRequest
 	kindRepair              commandKind = 0x3f // wire.RepairCommand
 
 	// Kinds from this one on belong to package namespace.
@@ -176,6 +177,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, func(request *wire.RecordFileAuditRequest) error { return fileaudit.ApplyRecords(tx, request, hasInode) })
 	case kindExpireFileAudit:
 		return applyMessage(payload, func(command *wire.ExpireFileAuditCommand) error { return fileaudit.ApplyExpiry(tx, command) })
+	case kindResealAuditedNames:
+		return applyMessage(payload, func(request *wire.ResealAuditedNamesRequest) error { return fileaudit.ApplyReseal(tx, request) })
 	case kindRepair:
 		return applyMessage(payload, batch.Repair)
 	case kindPin:

@@ -72,7 +72,7 @@ func TestClientBelowMinFeatureLevelIsRefused(t *testing.T) {
 			require.ErrorIs(t, err, errcode.UnsupportedVersion)
 			require.ErrorContains(t, err, "upgrade this client")
 		}
-		requireRefusal(wire.OpenSession.Call(t.Context(), pool, address, &wire.Empty{}))
+		requireRefusal(wire.OpenSession.Call(t.Context(), pool, address, &wire.SessionRequest{}))
 		requireRefusal(wire.GetVolume.Call(t.Context(), pool, address, &wire.GetVolumeRequest{Name: volume.Name}))
 		requireRefusal(wire.SetQuota.Call(t.Context(), pool, address, &wire.Quota{Volume: volume.Id, LimitBlocks: 1}))
 		requireRefusal(wire.DeleteVolume.Call(t.Context(), pool, address, &wire.DeleteVolumeRequest{Volume: volume.Id}))

@@ -6,7 +6,7 @@ package meta
 //
 // The sites of a pair that the fourth release created share their server names, so a revocation in one also covers a server of the
 // other. No revocation may prevent the fence. The site that has revoked still dials the other, and then either learns of its
-// promotion or reports its own.
+// promotion or reports its own. If the other refuses its name too, it asks anonymously.
 
 import (
 	"context"
@@ -42,6 +42,8 @@ type peerSite struct {
 	// exemptingPool also accepts a revoked certificate that has the name of one of this cluster's servers. Its answers
 	// can cause a fence, which loses nothing, but change no address.
 	exemptingPool *rpc.Pool
+	// anonymousPool is exemptingPool without this server's name, which the other site may have revoked.
+	anonymousPool *rpc.Pool
 	checks        singleflight.Group
 	// reports has what a server of another cluster has said of it, and currentReports the same from a linearizable read.
 	reports, currentReports chan *wire.Site
@@ -52,11 +54,12 @@ type peerSite struct {
 }
 
 func (s *Server) openPeerSite() {
-	network := s.config.Network
-	if s.config.Credentials != nil {
-		network = s.config.Credentials.NewExemptingNetwork(func(name string) bool { return topology.FindMember(s.node.GetTopology(), name) != nil })
+	exempting, anonymous := s.config.Network, s.config.Network
+	if store := s.config.Credentials; store != nil {
+		isOwnName := func(name string) bool { return topology.FindMember(s.node.GetTopology(), name) != nil }
+		exempting, anonymous = store.NewExemptingNetwork(isOwnName), store.NewAnonymousNetwork(isOwnName)
 	}
-	s.peerSite.pool, s.peerSite.exemptingPool = rpc.NewPool(s.config.Network), rpc.NewPool(network)
+	s.peerSite.pool, s.peerSite.exemptingPool, s.peerSite.anonymousPool = rpc.NewPool(s.config.Network), rpc.NewPool(exempting), rpc.NewPool(anonymous)
 	s.peerSite.reports, s.peerSite.currentReports = make(chan *wire.Site, 1), make(chan *wire.Site, 1)
 }
 
@@ -64,6 +67,7 @@ func (s *Server) openPeerSite() {
 func (s *Server) watchPeerSite(ctx context.Context) {
 	defer s.peerSite.pool.Close()
 	defer s.peerSite.exemptingPool.Close()
+	defer s.peerSite.anonymousPool.Close()
 	var callbacks sync.WaitGroup
 	defer callbacks.Wait()
 	callbacks.Go(func() {
@@ -237,8 +241,16 @@ func (s *Server) callPeerServer(ctx context.Context, address string, request *wi
 	if err == nil || s.config.Credentials == nil || len(s.config.Credentials.ListRevocations()) == 0 {
 		return peer, err
 	}
-	if peer, err = wire.GetSite.Call(ctx, s.peerSite.exemptingPool, address, request); err == nil {
+	if peer, err = wire.GetSite.Call(ctx, s.peerSite.exemptingPool, address, request); err != nil {
+		peer, err = wire.GetSiteEpoch.Call(ctx, s.peerSite.anonymousPool, address, &wire.GetSiteRequest{})
+	}
+	if err == nil {
 		peer.Addresses = nil
 	}
 	return peer, err
+}
+
+func (s *Server) handleGetSiteEpoch(ctx context.Context, _ rpc.Peer, _ *wire.GetSiteRequest) (*wire.Site, error) {
+	site, err := routing.Call(ctx, s.router, format.ClusterGroup, wire.GetSite, &wire.GetSiteRequest{})
+	return &wire.Site{ClusterId: site.GetClusterId(), Role: site.GetRole(), Epoch: site.GetEpoch(), SkippedEpoch: site.GetSkippedEpoch()}, err
 }

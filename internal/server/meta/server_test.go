@@ -114,7 +114,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 func (c *testCluster) openSession() uint64 {
-	return mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.Empty{}).Id
+	return mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{}).Id
 }
 
 func (c *testCluster) newOperation(sessionID uint64) *wire.OperationID {

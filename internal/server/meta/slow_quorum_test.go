@@ -74,7 +74,7 @@ func TestShardWorksBehindSlowLinksOfBusyClusterGroup(t *testing.T) {
 		defer cancel()
 		load.Go(func() {
 			for range periodic.Ticks(ctx, 100*time.Millisecond) {
-				_, _ = metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.Empty{}) // Only its log entry matters.
+				_, _ = metaclient.Call(ctx, operator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{}) // Only its log entry matters.
 			}
 		})
 		f.setRoundTripTime("meta1", "meta2", 700*time.Millisecond)

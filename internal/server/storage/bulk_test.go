@@ -55,7 +55,7 @@ func TestRepeatedLargePutsTakeNoTurnsOfTheirSession(t *testing.T) {
 		c.restartOnSlowDisk("s0", bytesPerSecond)
 		file := c.createFile(1)
 		c.waitUntilHealthy()
-		otherSession := mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.Empty{}).Id
+		otherSession := mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{}).Id
 
 		var puts, otherPuts sync.WaitGroup
 		for index := range uint64(putCount) {

@@ -56,7 +56,7 @@ func TestOrphansAreDeleted(t *testing.T) {
 	runCluster(t, 3, nil, func(c *testCluster) {
 		file := c.createFile(0)
 		aborted, expired, partial, late := c.newPut(file, 0, 1), c.newPut(file, 1, 1), c.newPut(file, 2, 3), c.newPut(file, 8, 1)
-		expired.Operation.Session = mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.Empty{}).Id
+		expired.Operation.Session = mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{}).Id
 		for _, put := range []*wire.PutRequest{aborted, expired, partial, late} {
 			c.putOn(put, "s0", "s1", "s2")
 		}

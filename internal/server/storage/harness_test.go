@@ -85,7 +85,7 @@ func runCluster(t *testing.T, serverCount int, configure func(*testCluster), tes
 		c.waitUntilHealthy()
 
 		c.pool.SetClusterID(mustCall(c, format.ClusterGroup, wire.GetCluster, &wire.GetClusterRequest{}).Placement.ClusterId)
-		c.session = mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.Empty{}).Id
+		c.session = mustCall(c, format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{}).Id
 		ctx, cancel := context.WithCancel(t.Context())
 		var renewals sync.WaitGroup
 		defer renewals.Wait()

@@ -100,7 +100,7 @@ func TestForwardedCallsAreAuthorized(t *testing.T) {
 		for _, leader := range cluster.Meta {
 			cluster.Net.Heal()
 			cluster.Net.Partition([]string{"member", "operator"}, []string{leader.Name})
-			session, err := metaclient.Call(ctx, administrator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.Empty{})
+			session, err := metaclient.Call(ctx, administrator.Meta(), format.ClusterGroup, wire.OpenSession, &wire.SessionRequest{})
 			require.NoError(t, err)
 			request := &wire.SessionRequest{Id: session.Id}
 			require.ErrorIs(t, getError(metaclient.Call(ctx, member.Meta(), format.ClusterGroup, wire.RenewSession, request)), errcode.PermissionDenied)

@@ -116,7 +116,7 @@ func mustCall[Request, Response any](g *testGroup, peer rpc.Peer, method *rpc.Me
 }
 
 func (g *testGroup) openSession() *wire.SessionRequest {
-	return &wire.SessionRequest{Id: mustCall(g, alice, wire.OpenSession, &wire.Empty{}).Id}
+	return &wire.SessionRequest{Id: mustCall(g, alice, wire.OpenSession, &wire.SessionRequest{}).Id}
 }
 
 func (g *testGroup) getLiveSessions() (sessions *wire.LiveSessions) {
@@ -178,7 +178,7 @@ func TestThousandsOfSessionsExpireTogether(t *testing.T) {
 		for range 100 {
 			clients.Go(func() {
 				for range 90 {
-					_, _ = call(g, alice, wire.OpenSession, &wire.Empty{})
+					_, _ = call(g, alice, wire.OpenSession, &wire.SessionRequest{})
 				}
 			})
 		}

@@ -98,7 +98,7 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 
 // hasLostVolume reports whether the owner of a session lacks a role in one of volumes that is not purged.
 func hasLostVolume(reader kv.Reader, sessionID uint64, volumes []uint64) bool {
-	deviceKey := decodePrincipal(string(reader.Get(encodeIDKey(prefixSession, sessionID))))
+	deviceKey := decodePrincipal(getSessionPrincipal(reader, sessionID))
 	return slices.ContainsFunc(volumes, func(id uint64) bool {
 		volume := findVolume(reader, id)
 		return volume != nil && getRole(reader, deviceKey, volume.Name) == wire.Role_NONE
@@ -115,10 +115,13 @@ func listRemovedSessions(reader kv.Reader, volume uint64, epoch uint32) []uint64
 	return listOwnedSessions(reader, isRemoved)
 }
 
-// listOwnedSessions returns the sessions of a set of certificate names.
+// listOwnedSessions returns the sessions of a set of certificate names, and those that cluster administrators have on their devices.
 func listOwnedSessions(reader kv.Reader, isOwner map[string]bool) (ids []uint64) {
-	if len(isOwner) > 0 {
-		scanPrefix(reader, []byte{prefixSession}, nil, func(id, owner []byte) bool {
+	if len(isOwner) == 0 {
+		return nil
+	}
+	for _, prefix := range []byte{prefixSession, prefixSessionDevice} {
+		scanPrefix(reader, []byte{prefix}, nil, func(id, owner []byte) bool {
 			if isOwner[string(owner)] {
 				ids = append(ids, binary.BigEndian.Uint64(id))
 			}

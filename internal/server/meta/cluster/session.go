@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/fairshare"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -64,21 +67,52 @@ func applyOpenSession(tx kv.Writer, owner string) (id uint64, err error) {
 	return id, nil
 }
 
+// applySessionDevice opens a session unless request names one, and records its device.
+func applySessionDevice(tx kv.Writer, owner string, request *wire.SessionRequest) (id uint64, err error) {
+	if id = request.Id; id == 0 {
+		id, err = applyOpenSession(tx, owner)
+	} else if string(tx.Get(encodeIDKey(prefixSession, id))) != owner {
+		err = errcode.New(errcode.SessionExpired, "client %q has no live session %d", owner, id)
+	}
+	if err == nil {
+		tx.Set(encodeIDKey(prefixSessionDevice, id), []byte(rpc.NewMemberPeer(request.DeviceKey).Name))
+	}
+	return id, err
+}
+
+// getSessionPrincipal returns the certificate name of the member whose roles apply to a session.
+func getSessionPrincipal(reader kv.Reader, id uint64) string {
+	return cmp.Or(string(reader.Get(encodeIDKey(prefixSessionDevice, id))), string(reader.Get(encodeIDKey(prefixSession, id))))
+}
+
 func applyEndSessions(tx kv.Writer, ids []uint64) {
 	for _, id := range ids {
 		key := encodeIDKey(prefixSession, id)
 		if owner := tx.Get(key); owner != nil {
 			addOwnedSessions(tx, string(owner), -1)
 			tx.Delete(key)
+			if deviceKey := encodeIDKey(prefixSessionDevice, id); tx.Get(deviceKey) != nil {
+				tx.Delete(deviceKey)
+			}
 			sessionCount.add(tx, -1)
 			advanceSessionsVersion(tx, id)
 		}
 	}
 }
 
-func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, _ *wire.Empty) (*wire.Session, error) {
+func (s *service) handleOpenSession(ctx context.Context, peer rpc.Peer, request *wire.SessionRequest) (*wire.Session, error) {
+	command := &wire.ClusterCommand{OpenSession: &peer.Name}
+	if len(request.DeviceKey) > 0 {
+		if peer.IsMember || len(request.DeviceKey) != ed25519.PublicKeySize {
+			return nil, errcode.New(errcode.InvalidArgument, "device_key has %d bytes, expected %d from a cluster administrator, and none from a member", len(request.DeviceKey), ed25519.PublicKeySize)
+		}
+		if err := s.features.RequireLevel(ctx, format.FeatureLevel4); err != nil {
+			return nil, err
+		}
+		command.SessionDevice = request
+	}
 	for {
-		result := s.proposeCommand(ctx, rpc.NoMutation, &wire.ClusterCommand{OpenSession: &peer.Name})
+		result := s.proposeCommand(ctx, rpc.NoMutation, command)
 		if result.err != nil {
 			return nil, result.err
 		}

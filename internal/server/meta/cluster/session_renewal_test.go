@@ -14,7 +14,7 @@ import (
 
 func TestEveryServerRenewsSessionsInBatches(t *testing.T) {
 	runGroup(t, cluster.Options{}, func(g *testGroup) {
-		require.Empty(g, mustCall(g, alice, wire.OpenSession, &wire.Empty{}).RenewalAddress)
+		require.Empty(g, mustCall(g, alice, wire.OpenSession, &wire.SessionRequest{}).RenewalAddress)
 		for range cluster.MinSpreadSessions {
 			g.openSession()
 		}
@@ -22,7 +22,7 @@ func TestEveryServerRenewsSessionsInBatches(t *testing.T) {
 		var ids []uint64
 		addresses := map[string]bool{}
 		for range g.nodes {
-			session := mustCall(g, alice, wire.OpenSession, &wire.Empty{})
+			session := mustCall(g, alice, wire.OpenSession, &wire.SessionRequest{})
 			sessions, ids, addresses[session.RenewalAddress] = append(sessions, session), append(ids, session.Id), true
 		}
 		require.Len(g, addresses, len(g.nodes))

@@ -45,6 +45,7 @@ const (
 	prefixRetainedGrant   = 27 // volume ID, epoch, device key -> an administrator's grant, if only renewals have followed
 	prefixPerson          = 28 // name -> wire.Person
 	prefixDevicePerson    = 29 // device key -> the name under which it is enrolled
+	prefixSessionDevice   = 30 // the session ID of a cluster administrator -> the certificate name that its device has as a member
 
 	prefixSnapshot        = 40 // volume ID, name -> wire.SnapshotInfo
 	prefixPendingSnapshot = 41 // snapshot ID -> wire.PendingSnapshot
@@ -160,6 +161,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result c
 		result.err = checkSiteAccepts(site, &command)
 	case command.Site != nil:
 		result.err = applySiteCommand(audited, command.Site)
+	case command.SessionDevice != nil:
+		result.sessionID, result.err = applySessionDevice(tx, command.GetOpenSession(), command.SessionDevice)
 	case command.OpenSession != nil:
 		result.sessionID, result.err = applyOpenSession(tx, *command.OpenSession)
 	case command.SetQuota != nil:

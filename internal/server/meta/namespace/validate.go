@@ -11,7 +11,7 @@ import (
 
 // Size limits of sealed values in bytes.
 const (
-	maxSealedNameSize               = 512
+	maxSealedNameSize               = wire.MaxSealedNameSize
 	maxSealedAttributesSize         = 8<<10 + format.SealOverhead
 	maxSealedExtendedAttributesSize = 256<<10 + format.SealOverhead
 )
