@@ -33,6 +33,15 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
+// CreateSubdirectory is CreateDirectory, but fails if the parent of path is missing. A removed drive's directory must not
+// be created again on the file system that contains it.
+func CreateSubdirectory(fileSystem vfs.FS, path string) error {
+	if _, err := fileSystem.Stat(fileSystem.PathDir(path)); err != nil {
+		return err
+	}
+	return CreateDirectory(fileSystem, path)
+}
+
 // WriteFile creates or replaces a file atomically and durably. Calls for one directory must not overlap.
 func WriteFile(fileSystem vfs.FS, directory, name string, content []byte) error {
 	temporaryPath := fileSystem.PathJoin(directory, temporaryName)

@@ -81,7 +81,7 @@ func (s *Server) replaceBlock(ctx context.Context, block fragment.Range, local, 
 		return err
 	}
 	directory := s.getQuarantineDirectory()
-	if err := disk.CreateDirectory(s.config.FS, directory); err != nil {
+	if err := disk.CreateSubdirectory(s.config.FS, directory); err != nil {
 		return err
 	}
 	names, err := s.config.FS.List(directory)

@@ -66,7 +66,7 @@ func (s *Server) requireMetaNames(ctx context.Context, names []string) error {
 
 func (s *Server) writeMetaNames(driveDirectory, content string) error {
 	directory := s.config.FS.PathJoin(driveDirectory, recoveryDirectoryName)
-	if err := disk.CreateDirectory(s.config.FS, directory); err != nil {
+	if err := disk.CreateSubdirectory(s.config.FS, directory); err != nil {
 		return err
 	}
 	return disk.WriteFile(s.config.FS, directory, metaNamesFileName, []byte(content+"\n"))

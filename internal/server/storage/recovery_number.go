@@ -66,7 +66,7 @@ func (s *Server) raiseRecoveryNumber(directory string, minimum uint32) (number u
 	if number >= minimum {
 		return number, nil
 	}
-	if err := disk.CreateDirectory(s.config.FS, directory); err != nil {
+	if err := disk.CreateSubdirectory(s.config.FS, directory); err != nil {
 		return 0, err
 	}
 	return minimum, disk.WriteFile(s.config.FS, directory, recoveryNumberFileName, fmt.Appendln(nil, minimum))
