@@ -92,7 +92,8 @@ type LimitedCommitCommand struct {
 	ShardLimitBlocks uint64 `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
 	// The QuotaShares.version of the share. It is set from feature level 2 on, which the messages below need too.
 	ShareVersion *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
-	// A long hole over more extents becomes a range tombstone. 0 is no limit. It needs feature level 4.
+	// A long hole over more extents becomes a range tombstone, and a commit that has retired as many leaves the others to the
+	// sweep. 0 is no limit. It needs feature level 4.
 	MaxHoleExtents uint32 `protobuf:"varint,4,opt,name=max_hole_extents,json=maxHoleExtents,proto3" json:"max_hole_extents,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

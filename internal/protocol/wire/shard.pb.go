@@ -65,7 +65,9 @@ type FileRecord struct {
 	// An import has mapped a block version that a retained extent has too.
 	HasSharedVersions bool `protobuf:"varint,101,opt,name=has_shared_versions,json=hasSharedVersions,proto3" json:"has_shared_versions,omitempty"`
 	// The record has no blocks and is always trashed. state is a copy from this other file, and pins that generation of it.
-	VersionOf     []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
+	VersionOf []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
+	// The part of retained_count that stands for groups of extents which the sweep has yet to retire. It needs feature level 4.
+	DeferredCount uint64 `protobuf:"varint,191,opt,name=deferred_count,json=deferredCount,proto3" json:"deferred_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *FileRecord) GetVersionOf() []byte {
 		return x.VersionOf
 	}
 	return nil
+}
+
+func (x *FileRecord) GetDeferredCount() uint64 {
+	if x != nil {
+		return x.DeferredCount
+	}
+	return 0
 }
 
 // GenerationRange includes both ends.
@@ -1018,7 +1027,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\ablindfs\x1a\n" +
-	"file.proto\"\xaa\a\n" +
+	"file.proto\"\xd2\a\n" +
 	"\n" +
 	"FileRecord\x12(\n" +
 	"\x05state\x18\x01 \x01(\v2\x12.blindfs.FileStateR\x05state\x12\x18\n" +
@@ -1047,7 +1056,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fgeneration_base\x18d \x01(\x04R\x0egenerationBase\x12.\n" +
 	"\x13has_shared_versions\x18e \x01(\bR\x11hasSharedVersions\x12\x1e\n" +
 	"\n" +
-	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\";\n" +
+	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\x12&\n" +
+	"\x0edeferred_count\x18\xbf\x01 \x01(\x04R\rdeferredCount\";\n" +
 	"\x0fGenerationRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"c\n" +

@@ -48,6 +48,13 @@ func (m *FileRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeferredCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.VersionOf) > 0 {
 		i -= len(m.VersionOf)
 		copy(dAtA[i:], m.VersionOf)
@@ -1018,6 +1025,9 @@ func (m *FileRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DeferredCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1800,6 +1810,25 @@ func (m *FileRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.VersionOf = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredCount", wireType)
+			}
+			m.DeferredCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

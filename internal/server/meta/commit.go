@@ -224,7 +224,7 @@ func (c *pendingCommit) encodeCommand(canWait bool) ([]byte, error) {
 		return nil, err
 	}
 	var maxHoleExtents uint32
-	if request.Hole != nil && c.server.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
+	if content.MayRetireManyExtents(request) && c.server.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
 		maxHoleExtents = content.MaxImmediateHoleExtents
 	}
 	if limit == 0 && maxHoleExtents == 0 {

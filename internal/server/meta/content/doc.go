@@ -8,7 +8,8 @@
 // each with the generation that wrote it. A large truncation leaves the pages alone: it is a range tombstone in the
 // file's record, which Sweep later applies in bounded steps. An extent that is overwritten or truncated
 // while a pin covers it moves to a retained record, until no pin covers it. The pages that large extents
-// fill share one record for each stripe, and a page gets its own when it is changed.
+// fill share one record for each stripe, and a page gets its own when it is changed. A commit over very many extents moves
+// those of each page to one retained record, which Sweep later splits (deferred.go).
 //
 // # Invariants
 //

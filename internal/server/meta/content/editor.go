@@ -26,6 +26,8 @@ type editor struct {
 	fragmentedPages   []*wire.BlockRange
 	// snapshotBlockDelta is the change of GetSnapshotBlocks since the last save.
 	snapshotBlockDelta int64
+	// retiredCount counts the calls of retireExtent.
+	retiredCount uint32
 }
 
 func (b *Batch) editFile(key FileKey) editor {
@@ -124,7 +126,10 @@ func (e *editor) replaceBlocks(first, end uint64, inserted extent, generation ui
 
 // retireBlocks is applyRangeTombstones, and also retires the blocks [first, end), which the caller must replace.
 func (e *editor) retireBlocks(stored page, first, end, generation uint64, kind wire.Change_Kind) page {
-	remaining := e.applyRangeTombstones(stored)
+	if limit := e.batch.limited.GetMaxHoleExtents(); limit > 0 && e.retiredCount >= limit && stored.getCount() > 1 {
+		return e.deferRetirement(stored, first, end, generation, kind)
+	}
+	remaining := e.applyRangeTombstones(stored, e.retireExtent)
 	remaining.visitOverlap(first, end, func(removed extent) { e.retireExtent(removed, generation, kind) })
 	return remaining
 }
@@ -136,8 +141,8 @@ func (e *editor) reportFragmented(firstBlock uint64) {
 	}
 }
 
-// applyRangeTombstones retires the truncated blocks of a page and returns the rest, which the caller must store.
-func (e *editor) applyRangeTombstones(stored page) page {
+// applyRangeTombstones passes the truncated blocks of a page to retire and returns the rest, which the caller must store.
+func (e *editor) applyRangeTombstones(stored page, retire func(removed extent, died uint64, kind wire.Change_Kind)) page {
 	if len(e.record.RangeTombstones) == 0 {
 		return stored
 	}
@@ -147,7 +152,7 @@ func (e *editor) applyRangeTombstones(stored page) page {
 		for _, tombstone := range e.record.RangeTombstones {
 			var hidden extent
 			if rest, hidden = rest.splitAtTombstone(tombstone); !hidden.isEmpty() {
-				e.retireExtent(hidden, tombstone.Generation, wire.Change_TRUNCATED)
+				retire(hidden, tombstone.Generation, wire.Change_TRUNCATED)
 			}
 		}
 		remaining.data = rest.appendTo(remaining.data)
@@ -177,8 +182,8 @@ func (e *editor) storeExtents(key []byte, extents page) {
 // retireExtent handles an extent that left the map at generation died: it is retained if a pin
 // covers it, and otherwise reported to storage.
 func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind) {
-	if !e.isPinned(removed.born, died) {
-		e.dropExtent(kind, removed, 0)
+	if e.retiredCount++; !e.isPinned(removed.born, died) {
+		e.dropExtent(kind, removed, 0, true)
 		return
 	}
 	if state := e.record.State; e.isUncounted(died) {
@@ -198,14 +203,14 @@ func (e *editor) retireExtent(removed extent, died uint64, kind wire.Change_Kind
 	e.record.RetainedCount++
 }
 
-// dropExtent is dropReference for an extent that is still mapped, or else left the map at generation died. With
+// dropExtent is dropReference for an extent that was retained from generation died on, or for which died is 0. With
 // FirstUncountedGeneration, FileState.StoredBlockCount sums extents, even those that share a version.
-func (e *editor) dropExtent(kind wire.Change_Kind, removed extent, died uint64) {
+func (e *editor) dropExtent(kind wire.Change_Kind, removed extent, died uint64, isMapped bool) {
 	count := e.record.State.StoredBlockCount
 	if !e.isUncounted(died) {
 		count -= min(removed.end-removed.first, count)
 	}
-	if e.dropReference(kind, removed, died == 0); e.record.FirstUncountedGeneration != 0 {
+	if e.dropReference(kind, removed, isMapped); e.record.FirstUncountedGeneration != 0 {
 		e.record.State.StoredBlockCount = count
 	}
 }

@@ -45,3 +45,50 @@ func TestHoleOverManyExtentsIsLeftToTheSweep(t *testing.T) {
 	f.finishSweeps()
 	require.EqualValues(t, blockCount-(end-first), f.getState(key).StoredBlockCount)
 }
+
+func TestWriteOverManyExtentsLeavesThemToTheSweep(t *testing.T) {
+	const blockCount, limit = 6 * format.StripeBlocks, 128
+	for _, isPinned := range []bool{false, true} {
+		for _, truncates := range []bool{false, true} {
+			f := newFixture(t)
+			key := f.createFile(blockCount)
+			request := f.newWrite(key, 0, 1)
+			for block := uint64(2); block < blockCount-1; block += 2 {
+				request.Extents = append(request.Extents, f.newExtent(block, block+1))
+			}
+			f.commit(request)
+			reused := request.Extents[len(request.Extents)-1]
+			pin, before := f.pin(key, testSession), f.readMap(key, 0, blockCount)
+			if !isPinned {
+				mustApply(f, (*Batch).Unpin, pin)
+			}
+			keyCount := f.countKeys(0, 0xfe)
+
+			request = f.newWrite(key, 0, blockCount-1)
+			if request.RefuseReusedWriteIds, request.ListFingerprints = true, true; truncates {
+				request.Extents[0].BlockCount++
+				request.Edge = &wire.EdgeChange{BlockCount: blockCount, TruncatedBlockCount: 1, SealedLength: []byte{1}, ExpectedWriteId: f.getState(key).EdgeWriteId}
+			}
+			f.commitWithHoleLimit(request, limit)
+			require.Less(t, f.countKeys(0, 0xfe)-keyCount, 4*(limit+pageBlocks)+2*blockCount/pageBlocks, "keys that the commit has added")
+			require.Greater(t, view(f, GetReferencedBlocks), uint64(2*blockCount-2*limit), "the blocks stay until the sweep")
+			requirePinnedMap := func() {
+				if isPinned {
+					require.Equal(t, before, expandExtents(mustQuery(f, f.Lookup, newLookup(key, pin.Pin, 0, blockCount)).Extents))
+				}
+			}
+			requirePinnedMap()
+			request = f.newWrite(key, reused.FirstBlock, reused.FirstBlock+1)
+			request.Extents[0], request.RefuseReusedWriteIds = reused, true
+			_, err := apply(f, (*Batch).Commit, request)
+			require.ErrorContains(t, err, "already referenced")
+
+			require.Greater(t, f.finishSweeps(), 1)
+			requirePinnedMap()
+			mustApply(f, (*Batch).Unpin, pin)
+			f.finishSweeps()
+			require.EqualValues(t, blockCount, f.getState(key).StoredBlockCount)
+			require.EqualValues(t, blockCount, view(f, GetReferencedBlocks))
+		}
+	}
+}

@@ -49,6 +49,9 @@ func (f *file) listRetainedCandidates(added extent) (extents []extent) {
 		return true
 	})
 	firstIndexed := cmp.Or(f.record.FirstIndexedGeneration, math.MaxUint64)
+	if f.record.DeferredCount > 0 { // Those extents are not indexed either.
+		firstIndexed = math.MaxUint64
+	}
 	for block := getPageStart(added.first); block < added.end; block += pageBlocks {
 		key := f.makePageKey(block)
 		f.reader.Scan(getSuccessor(key), binary.BigEndian.AppendUint64(slices.Clip(key), firstIndexed), func(_, value []byte) bool {

@@ -134,7 +134,7 @@ func (e *editor) sweepRecord(record keyValue, isInStripeRecord bool) {
 		}
 	} else if _, firstBlock, died := decodePageKey(record.key); died == 0 {
 		stored := page{firstBlock, record.value}
-		e.storePage(record.key, stored, e.applyRangeTombstones(stored), isInStripeRecord)
+		e.storePage(record.key, stored, e.applyRangeTombstones(stored, e.retireExtent), isInStripeRecord)
 	}
 }
 
@@ -145,10 +145,18 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 	if progress.ReleaseLimit != 0 {
 		upper = makeReleaseKey(e.key, progress.ReleaseLimit+1, 0)
 	}
+	deferredBudget := *budget
 	records, next := scanBudgeted(e.reader, progress.ReleaseCursor, upper, budget)
 	for _, record := range records {
 		suffix := record.key[1+fileKeySize:]
 		died, firstBlock := decodeInteger(suffix), decodeInteger(suffix[8:])
+		if isDeferredRelease(record.value) {
+			if deferredBudget <= 0 {
+				return record.key
+			}
+			deferredBudget -= e.retireDeferred(firstBlock, died, wire.Change_Kind(record.value[0]))
+			continue
+		}
 		retained := page{getPageStart(firstBlock), record.value}.getExtent(0)
 		if e.isPinned(retained.born, died) {
 			continue
@@ -158,7 +166,7 @@ func (e *editor) releaseExtents(progress *wire.SweepRecord, budget *int) []byte 
 		if e.isIndexed(died) {
 			e.batch.tx.Delete(e.makeIndexKey(retained, died))
 		}
-		e.dropExtent(wire.Change_Kind(record.value[encodedExtentSize]), retained, died)
+		e.dropExtent(wire.Change_Kind(record.value[encodedExtentSize]), retained, died, false)
 		e.removeFingerprint(retained)
 		e.record.RetainedCount--
 		if len(record.value) > encodedExtentSize+1 {

@@ -15,6 +15,15 @@ const (
 	MaxImmediateHoleExtents = MaxCommitBlocks/pageBlocks + 2
 )
 
+// MayRetireManyExtents reports whether a commit needs wire.LimitedCommitCommand.MaxHoleExtents.
+func MayRetireManyExtents(request *wire.CommitRequest) bool {
+	var blockCount uint64
+	for _, e := range request.Extents {
+		blockCount += uint64(e.BlockCount) + 2*pageBlocks // A range tombstone is applied to whole pages.
+	}
+	return request.Hole != nil || blockCount > MaxImmediateHoleExtents
+}
+
 // needsRangeTombstone reports whether removing the blocks from firstBlock on is left to the sweep.
 func (f *file) needsRangeTombstone(firstBlock uint64) bool {
 	return firstBlock+maxImmediateTruncationBlocks < f.record.State.BlockCount
