@@ -17,8 +17,13 @@ At first that looked the path up only after a change of the inode. A model testi
 
 **Consequence.** `chaos` recorded an open and a rename as one rename by name, so it rejected a history in which the handle had followed a mount's rename. It now records a lookup, and a rename or removal of that file.
 
+**Second fix.** With several hard links, the inode did not say which one had moved. It now lists its last 16 renames and removals, each with digests of the entries' name hashes, in place of the two fields
+(`server/meta/namespace/name_history.go`). A handle follows them from the entry that it last found. Consecutive renames of an only name count once, so such an inode grows by about 20 bytes more.
+An identity in each entry was rejected: lookups, listings and read leases would carry it, and links from before the upgrade would have none. `TestDeleteOnCloseFollowsItsOwnHardLink` is new, and
+`TestDeleteOnCloseFollowsRenameOfOneOfTwoHardLinks` is no longer expected to fail.
+
 **Open, as smb1.**
-- With several hard links, the inode does not say which one has moved. That needs an identity in each entry, which backups and the mirror would have to carry. It was not built.
+- A handle that has missed over 16 such changes gets `STATUS_FILE_RENAMED`.
 - An idle handle keeps its locks on the old directories. Polling would take a lookup per handle and period, and would still leave a window.
 
-**Tests.** `internal/frontend/smb/foreign_rename_test.go`. Six of its tests failed before, and two are expected to fail. `TestStaleNameChangesNoOtherFile` now runs at feature level 3, where its refusal remains.
+**Tests.** `internal/frontend/smb/foreign_rename_test.go`. Six of its tests failed before, and one is expected to fail. `TestStaleNameChangesNoOtherFile` now runs at feature level 3, where its refusal remains.

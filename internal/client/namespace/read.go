@@ -50,26 +50,6 @@ func (t *Tree) GetLinkCount(ctx context.Context, id format.FileID) (uint32, erro
 	return info.LinkCount, err
 }
 
-// NameHistory has fields of wire.Inode. RenamedParent and RemovalIndex are zero below feature level 4.
-type NameHistory struct {
-	LinkCount                 uint32
-	RenamedParent             format.FileID
-	ChangeIndex, RemovalIndex uint64
-}
-
-// GetNameHistory is not authenticated, so the caller must look RenamedParent up.
-func (t *Tree) GetNameHistory(ctx context.Context, id format.FileID) (NameHistory, error) {
-	isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel4)
-	if err != nil {
-		return NameHistory{}, err
-	}
-	view, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: id[:], OmitState: true, IncludeUnexported: isSupported})
-	inode := view.GetInode()
-	history := NameHistory{LinkCount: inode.GetLinkCount(), ChangeIndex: inode.GetChangeIndex(), RemovalIndex: inode.GetRemovalIndex()}
-	copy(history.RenamedParent[:], inode.GetRenamedParent())
-	return history, err
-}
-
 func (t *Tree) fetchInode(ctx context.Context, request *wire.GetInodeRequest) (*wire.InodeView, error) {
 	request.Volume, request.Snapshot = uint64(t.volume.ID), t.volume.SnapshotID
 	return session.Call(ctx, t.volume.Client, t.volume.Shard, wire.GetInode, request)

@@ -33,7 +33,7 @@ type entryOperations interface {
 // attributeOperations are documented in namespace.Tree.
 type attributeOperations interface {
 	Stat(ctx context.Context, id format.FileID) (namespace.Info, error)
-	GetNameHistory(ctx context.Context, id format.FileID) (namespace.NameHistory, error)
+	TraceEntry(ctx context.Context, id, parent format.FileID, name string, changeIndex uint64) (namespace.TracedEntry, error)
 	GetLinkCount(ctx context.Context, id format.FileID) (uint32, error)
 	SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error)
 	ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *namespace.SetIDGuard

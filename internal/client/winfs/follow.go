@@ -1,7 +1,7 @@
 package winfs
 
-// Nobody tells a handle that another client has renamed its file, so it finds the new entry when it needs one. If the inode
-// has lost no name since the open and has only one, that is the handle's, in the directory of the inode's last rename.
+// Nobody tells a handle that another client has renamed its file, so it finds the new entry when it needs one. The inode
+// records its last renames and removals, which lead from the entry that the handle last found to the current one.
 
 import (
 	"context"
@@ -67,6 +67,7 @@ func (h *Handle) replaceLink(ctx context.Context, n *node) (namespace.Info, erro
 		}
 		isFound := target.exists && target.info.ID == n.id
 		if v.mutex.Lock(); isFound {
+			h.foundLink, h.lookupChangeIndex = target.link, target.info.ChangeIndex
 			if h.link = target.link; h.endReason == 0 {
 				h.ancestors, ancestors = ancestors, h.ancestors
 			}
@@ -86,17 +87,17 @@ func (h *Handle) findEntry(ctx context.Context, n *node) (location, error) {
 	parent, name := entry.getParent(), entry.getName()
 	info, err := n.lookUpOwnEntry(ctx, entry)
 	if errors.Is(err, ntstatus.FileRenamed) {
-		var history namespace.NameHistory
-		switch history, err = n.inodes.GetNameHistory(ctx, n.id); {
-		case isMissing(err), err == nil && history.LinkCount == 0:
+		var traced namespace.TracedEntry
+		switch traced, err = n.inodes.TraceEntry(ctx, n.id, h.foundLink.getParent(), h.foundLink.getName(), h.lookupChangeIndex); {
+		case isMissing(err), err == nil && traced.LinkCount == 0:
 			return location{}, ntstatus.FileDeleted
 		case err != nil:
 			return location{}, err
-		case history.RenamedParent == format.FileID{}, history.RemovalIndex > h.lookupChangeIndex, history.LinkCount > 1:
+		case traced.HasName == nil:
 			return location{}, ntstatus.FileRenamed
 		}
-		parent, info.ChangeIndex = history.RenamedParent, history.ChangeIndex
-		name, err = n.volume.findChildName(ctx, parent, n.id)
+		parent, info.ChangeIndex = traced.Parent, traced.ChangeIndex
+		name, err = n.volume.findChildName(ctx, parent, n.id, traced.HasName)
 	}
 	if err != nil {
 		return location{}, err
@@ -121,7 +122,7 @@ func (v *volume) findDirectoryPath(ctx context.Context, directory format.FileID)
 		} else if err != nil {
 			return nil, err
 		}
-		name, err := v.findChildName(ctx, info.Parent, directory)
+		name, err := v.findChildName(ctx, info.Parent, directory, func(string) bool { return true })
 		if err != nil {
 			return nil, err
 		}
@@ -132,10 +133,10 @@ func (v *volume) findDirectoryPath(ctx context.Context, directory format.FileID)
 	return names, nil
 }
 
-// findChildName lists directory. It fails with errNameChanged if no entry has child.
-func (v *volume) findChildName(ctx context.Context, directory, child format.FileID) (name string, err error) {
+// findChildName lists directory. It fails with errNameChanged if no entry has child and a name that isSelected accepts.
+func (v *volume) findChildName(ctx context.Context, directory, child format.FileID, isSelected func(name string) bool) (name string, err error) {
 	err = v.visitEntries(ctx, directory, func(entry namespace.Entry) {
-		if entry.Info.ID == child {
+		if entry.Info.ID == child && isSelected(entry.Name) {
 			name = entry.Name
 		}
 	})

@@ -42,7 +42,8 @@ type Handle struct {
 	// link and ancestors are guarded by the volume's mutex.
 	link      link
 	ancestors []*ancestor
-	// lookupChangeIndex is that of the inode when the open found it under link.
+	// lookupChangeIndex is that of the inode when the handle last found it, under foundLink. The node's gate guards both.
+	foundLink         link
 	lookupChangeIndex uint64
 	// endReason is guarded by the node's gate, and is not 0 once the handle is closed or invalid.
 	endReason ntstatus.Status

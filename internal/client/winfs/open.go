@@ -200,7 +200,7 @@ func (o *opening) admitHandle(ctx context.Context, prepare func(*node) error) er
 	if h.isDirectory = o.target.info.Mode.IsDir() && o.streamName == ""; h.isDirectory {
 		h.listing = newListing()
 	}
-	h.lookupChangeIndex = o.target.info.ChangeIndex
+	h.foundLink, h.lookupChangeIndex = o.target.link, o.target.info.ChangeIndex
 	err := n.passGate(ctx, exclusiveGate, func() (err error) {
 		if err = n.acquireClaims(ctx, h.claims); err == nil {
 			err = prepare(n)

@@ -1,6 +1,7 @@
 package smb_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ type renameFixture struct {
 	*testing.T
 	alice, bob *laptop
 	other      *vfs.Volume
+	cluster    *simcluster.Cluster
 }
 
 func runRenameTest(t *testing.T, test func(renameFixture)) {
@@ -29,7 +31,7 @@ func runRenameTest(t *testing.T, test func(renameFixture)) {
 		require.NoError(t, other.Mkdir(t.Context(), "/inbox", 0o755))
 		require.NoError(t, other.MkdirAll(t.Context(), "/archive/2026", 0o755))
 		alice.writeFile(`inbox\brief`, "text")
-		test(renameFixture{t, alice, bob, other})
+		test(renameFixture{t, alice, bob, other, cluster})
 	})
 }
 
@@ -157,10 +159,44 @@ func TestDeleteOnCloseFollowsRenameOfOneOfTwoHardLinks(t *testing.T) {
 		require.NoError(f, f.other.Link(f.Context(), "/inbox/brief", "/inbox/link"))
 		file := f.openBrief(winfs.DeleteOnClose)
 		f.renameEntry("/inbox/brief", "/inbox/moved")
-		err := file.Close()
+		require.NoError(f, file.Close())
 		require.Equal(f, "text", f.bob.readFile(`inbox\link`))
-		knownbug.ExpectFailure(f, "smb1", func(t require.TestingT) { require.NoError(t, err) })
+		f.requireNames("/inbox", "link")
 	})
+}
+
+// The steps link, rename and remove entries of the open file, or rotate the key. "other" is at first the name of another file.
+func TestDeleteOnCloseFollowsItsOwnHardLink(t *testing.T) {
+	for steps, expected := range map[string][]string{
+		"mv brief a; mv a b; ln b link":                         {"link"},
+		"ln brief link; rm link; mv brief a":                    nil,
+		"ln brief link; mv brief a; mv link b; mv a link":       {"b"},
+		"ln brief link; mv brief a; rm link; mv a b; ln b a":    {"a"},
+		"ln brief link; rotate; mv brief a; rotate; mv a b":     {"link"},
+		"ln brief link; mv brief other; ln other b; mv other c": {"b", "link"},
+	} {
+		t.Run(steps, func(t *testing.T) {
+			runRenameTest(t, func(f renameFixture) {
+				f.bob.writeFile(`inbox\other`, "other")
+				file := f.openBrief(winfs.DeleteOnClose)
+				for step := range strings.SplitSeq(steps, "; ") {
+					switch words := strings.Fields(step); words[0] {
+					case "mv":
+						f.renameEntry("/inbox/"+words[1], "/inbox/"+words[2])
+					case "ln":
+						require.NoError(f, f.other.Link(f.Context(), "/inbox/"+words[1], "/inbox/"+words[2]))
+					case "rm":
+						require.NoError(f, f.other.Remove(f.Context(), "/inbox/"+words[1]))
+					default:
+						require.NoError(f, f.cluster.Dial("administrator", nil).RotateKey(f.Context(), simcluster.VolumeName))
+					}
+				}
+				require.NoError(f, file.Close())
+				require.NoError(f, f.other.RemoveAll(f.Context(), "/inbox/other"))
+				f.requireNames("/inbox", expected...)
+			})
+		})
+	}
 }
 
 func TestIdleHandlePreventsRenameOfItsNewDirectory(t *testing.T) {

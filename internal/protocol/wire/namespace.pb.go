@@ -159,10 +159,10 @@ type Inode struct {
 	TrashSnapshot uint64 `protobuf:"varint,85,opt,name=trash_snapshot,json=trashSnapshot,proto3" json:"trash_snapshot,omitempty"`
 	// From feature level 4 on: the change index at which an import last linked or unlinked the inode. Its earlier trash records are stale.
 	StaleTrashIndex uint64 `protobuf:"varint,140,opt,name=stale_trash_index,json=staleTrashIndex,proto3" json:"stale_trash_index,omitempty"`
-	// From feature level 4 on: the directory in which a rename last gave the inode a name, and the change index at which it
-	// last lost a name other than by its own rename. Backups store neither.
-	RenamedParent []byte `protobuf:"bytes,150,opt,name=renamed_parent,json=renamedParent,proto3" json:"renamed_parent,omitempty"`
-	RemovalIndex  uint64 `protobuf:"varint,151,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	// From feature level 4 on: every rename and removal of an entry of the inode after the change index name_history_index, oldest
+	// first. Backups store neither.
+	NameChanges      []*NameChange `protobuf:"bytes,152,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`
+	NameHistoryIndex uint64        `protobuf:"varint,151,opt,name=name_history_index,json=nameHistoryIndex,proto3" json:"name_history_index,omitempty"`
 	// FileRecord.version_of. Such an inode is always TRASHED, and never has a name.
 	VersionOf []byte `protobuf:"bytes,190,opt,name=version_of,json=versionOf,proto3" json:"version_of,omitempty"`
 	// The remaining fields are for directories.
@@ -329,16 +329,16 @@ func (x *Inode) GetStaleTrashIndex() uint64 {
 	return 0
 }
 
-func (x *Inode) GetRenamedParent() []byte {
+func (x *Inode) GetNameChanges() []*NameChange {
 	if x != nil {
-		return x.RenamedParent
+		return x.NameChanges
 	}
 	return nil
 }
 
-func (x *Inode) GetRemovalIndex() uint64 {
+func (x *Inode) GetNameHistoryIndex() uint64 {
 	if x != nil {
-		return x.RemovalIndex
+		return x.NameHistoryIndex
 	}
 	return 0
 }
@@ -399,6 +399,77 @@ func (x *Inode) GetGenerationBase() uint64 {
 	return 0
 }
 
+// NameChange is a rename or removal of one entry. An entry is identified by the result of DigestEntry.
+type NameChange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ChangeIndex uint64                 `protobuf:"varint,1,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	// 0 if the inode had no other entry. The change then also stands for the renames directly before it.
+	Source uint64 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
+	// These are absent for a removal.
+	Destination       uint64 `protobuf:"fixed64,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	DestinationParent []byte `protobuf:"bytes,4,opt,name=destination_parent,json=destinationParent,proto3" json:"destination_parent,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NameChange) Reset() {
+	*x = NameChange{}
+	mi := &file_namespace_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameChange) ProtoMessage() {}
+
+func (x *NameChange) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameChange.ProtoReflect.Descriptor instead.
+func (*NameChange) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NameChange) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *NameChange) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *NameChange) GetDestination() uint64 {
+	if x != nil {
+		return x.Destination
+	}
+	return 0
+}
+
+func (x *NameChange) GetDestinationParent() []byte {
+	if x != nil {
+		return x.DestinationParent
+	}
+	return nil
+}
+
 // VersionedValue is a sealed value that is replaced by compare-and-swap. Its seal binds the version.
 type VersionedValue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +482,7 @@ type VersionedValue struct {
 
 func (x *VersionedValue) Reset() {
 	*x = VersionedValue{}
-	mi := &file_namespace_proto_msgTypes[1]
+	mi := &file_namespace_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +494,7 @@ func (x *VersionedValue) String() string {
 func (*VersionedValue) ProtoMessage() {}
 
 func (x *VersionedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[1]
+	mi := &file_namespace_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +507,7 @@ func (x *VersionedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionedValue.ProtoReflect.Descriptor instead.
 func (*VersionedValue) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{1}
+	return file_namespace_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VersionedValue) GetVersion() uint64 {
@@ -468,7 +539,7 @@ type EntryKey struct {
 
 func (x *EntryKey) Reset() {
 	*x = EntryKey{}
-	mi := &file_namespace_proto_msgTypes[2]
+	mi := &file_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +551,7 @@ func (x *EntryKey) String() string {
 func (*EntryKey) ProtoMessage() {}
 
 func (x *EntryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[2]
+	mi := &file_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +564,7 @@ func (x *EntryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryKey.ProtoReflect.Descriptor instead.
 func (*EntryKey) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{2}
+	return file_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EntryKey) GetParent() []byte {
@@ -528,7 +599,7 @@ type EntryValue struct {
 
 func (x *EntryValue) Reset() {
 	*x = EntryValue{}
-	mi := &file_namespace_proto_msgTypes[3]
+	mi := &file_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +611,7 @@ func (x *EntryValue) String() string {
 func (*EntryValue) ProtoMessage() {}
 
 func (x *EntryValue) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[3]
+	mi := &file_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +624,7 @@ func (x *EntryValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryValue.ProtoReflect.Descriptor instead.
 func (*EntryValue) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{3}
+	return file_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntryValue) GetChild() []byte {
@@ -588,7 +659,7 @@ type EntryCondition struct {
 
 func (x *EntryCondition) Reset() {
 	*x = EntryCondition{}
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +671,7 @@ func (x *EntryCondition) String() string {
 func (*EntryCondition) ProtoMessage() {}
 
 func (x *EntryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +684,7 @@ func (x *EntryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCondition.ProtoReflect.Descriptor instead.
 func (*EntryCondition) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{4}
+	return file_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EntryCondition) GetKey() *EntryKey {
@@ -674,7 +745,7 @@ type InodeView struct {
 
 func (x *InodeView) Reset() {
 	*x = InodeView{}
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +757,7 @@ func (x *InodeView) String() string {
 func (*InodeView) ProtoMessage() {}
 
 func (x *InodeView) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +770,7 @@ func (x *InodeView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeView.ProtoReflect.Descriptor instead.
 func (*InodeView) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{5}
+	return file_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InodeView) GetFile() []byte {
@@ -771,7 +842,7 @@ type ChangedInode struct {
 
 func (x *ChangedInode) Reset() {
 	*x = ChangedInode{}
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +854,7 @@ func (x *ChangedInode) String() string {
 func (*ChangedInode) ProtoMessage() {}
 
 func (x *ChangedInode) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[6]
+	mi := &file_namespace_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +867,7 @@ func (x *ChangedInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedInode.ProtoReflect.Descriptor instead.
 func (*ChangedInode) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{6}
+	return file_namespace_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangedInode) GetFile() []byte {
@@ -839,7 +910,7 @@ type GetInodeRequest struct {
 
 func (x *GetInodeRequest) Reset() {
 	*x = GetInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +922,7 @@ func (x *GetInodeRequest) String() string {
 func (*GetInodeRequest) ProtoMessage() {}
 
 func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[7]
+	mi := &file_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +935,7 @@ func (x *GetInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInodeRequest.ProtoReflect.Descriptor instead.
 func (*GetInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{7}
+	return file_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetInodeRequest) GetVolume() uint64 {
@@ -936,7 +1007,7 @@ type ResolveNamesRequest struct {
 
 func (x *ResolveNamesRequest) Reset() {
 	*x = ResolveNamesRequest{}
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1019,7 @@ func (x *ResolveNamesRequest) String() string {
 func (*ResolveNamesRequest) ProtoMessage() {}
 
 func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[8]
+	mi := &file_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1032,7 @@ func (x *ResolveNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesRequest.ProtoReflect.Descriptor instead.
 func (*ResolveNamesRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{8}
+	return file_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveNamesRequest) GetVolume() uint64 {
@@ -1019,7 +1090,7 @@ type ResolveNamesResponse struct {
 
 func (x *ResolveNamesResponse) Reset() {
 	*x = ResolveNamesResponse{}
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1102,7 @@ func (x *ResolveNamesResponse) String() string {
 func (*ResolveNamesResponse) ProtoMessage() {}
 
 func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[9]
+	mi := &file_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1115,7 @@ func (x *ResolveNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveNamesResponse.ProtoReflect.Descriptor instead.
 func (*ResolveNamesResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{9}
+	return file_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveNamesResponse) GetViews() []*InodeView {
@@ -1076,7 +1147,7 @@ type ListNameEpochsRequest struct {
 
 func (x *ListNameEpochsRequest) Reset() {
 	*x = ListNameEpochsRequest{}
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1159,7 @@ func (x *ListNameEpochsRequest) String() string {
 func (*ListNameEpochsRequest) ProtoMessage() {}
 
 func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[10]
+	mi := &file_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1172,7 @@ func (x *ListNameEpochsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsRequest.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{10}
+	return file_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNameEpochsRequest) GetVolume() uint64 {
@@ -1142,7 +1213,7 @@ type ListNameEpochsResponse struct {
 
 func (x *ListNameEpochsResponse) Reset() {
 	*x = ListNameEpochsResponse{}
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1225,7 @@ func (x *ListNameEpochsResponse) String() string {
 func (*ListNameEpochsResponse) ProtoMessage() {}
 
 func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[11]
+	mi := &file_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1238,7 @@ func (x *ListNameEpochsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNameEpochsResponse.ProtoReflect.Descriptor instead.
 func (*ListNameEpochsResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{11}
+	return file_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListNameEpochsResponse) GetEpochs() []uint32 {
@@ -1193,7 +1264,7 @@ type ListDirectoryRequest struct {
 
 func (x *ListDirectoryRequest) Reset() {
 	*x = ListDirectoryRequest{}
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1276,7 @@ func (x *ListDirectoryRequest) String() string {
 func (*ListDirectoryRequest) ProtoMessage() {}
 
 func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[12]
+	mi := &file_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1289,7 @@ func (x *ListDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*ListDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{12}
+	return file_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDirectoryRequest) GetVolume() uint64 {
@@ -1262,7 +1333,7 @@ type ListDirectoryResponse struct {
 
 func (x *ListDirectoryResponse) Reset() {
 	*x = ListDirectoryResponse{}
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1345,7 @@ func (x *ListDirectoryResponse) String() string {
 func (*ListDirectoryResponse) ProtoMessage() {}
 
 func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[13]
+	mi := &file_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1358,7 @@ func (x *ListDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*ListDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{13}
+	return file_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListDirectoryResponse) GetViews() []*InodeView {
@@ -1339,7 +1410,7 @@ type ChangeNamespaceRequest struct {
 
 func (x *ChangeNamespaceRequest) Reset() {
 	*x = ChangeNamespaceRequest{}
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1422,7 @@ func (x *ChangeNamespaceRequest) String() string {
 func (*ChangeNamespaceRequest) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[14]
+	mi := &file_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1435,7 @@ func (x *ChangeNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14}
+	return file_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeNamespaceRequest) GetVolume() uint64 {
@@ -1521,7 +1592,7 @@ type RequiredGeneration struct {
 
 func (x *RequiredGeneration) Reset() {
 	*x = RequiredGeneration{}
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1604,7 @@ func (x *RequiredGeneration) String() string {
 func (*RequiredGeneration) ProtoMessage() {}
 
 func (x *RequiredGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[15]
+	mi := &file_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1617,7 @@ func (x *RequiredGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequiredGeneration.ProtoReflect.Descriptor instead.
 func (*RequiredGeneration) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{15}
+	return file_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequiredGeneration) GetFile() []byte {
@@ -1581,7 +1652,7 @@ type ReserveInodeRequest struct {
 
 func (x *ReserveInodeRequest) Reset() {
 	*x = ReserveInodeRequest{}
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1664,7 @@ func (x *ReserveInodeRequest) String() string {
 func (*ReserveInodeRequest) ProtoMessage() {}
 
 func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[16]
+	mi := &file_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1677,7 @@ func (x *ReserveInodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveInodeRequest.ProtoReflect.Descriptor instead.
 func (*ReserveInodeRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{16}
+	return file_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReserveInodeRequest) GetVolume() uint64 {
@@ -1657,7 +1728,7 @@ type NamespaceOutcome struct {
 
 func (x *NamespaceOutcome) Reset() {
 	*x = NamespaceOutcome{}
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1740,7 @@ func (x *NamespaceOutcome) String() string {
 func (*NamespaceOutcome) ProtoMessage() {}
 
 func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[17]
+	mi := &file_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1753,7 @@ func (x *NamespaceOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceOutcome.ProtoReflect.Descriptor instead.
 func (*NamespaceOutcome) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{17}
+	return file_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceOutcome) GetErrorCode() uint32 {
@@ -1733,7 +1804,7 @@ type UpdateHoldsRequest struct {
 
 func (x *UpdateHoldsRequest) Reset() {
 	*x = UpdateHoldsRequest{}
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1816,7 @@ func (x *UpdateHoldsRequest) String() string {
 func (*UpdateHoldsRequest) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[18]
+	mi := &file_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1829,7 @@ func (x *UpdateHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{18}
+	return file_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateHoldsRequest) GetVolume() uint64 {
@@ -1827,7 +1898,7 @@ type UpdateHoldsResponse struct {
 
 func (x *UpdateHoldsResponse) Reset() {
 	*x = UpdateHoldsResponse{}
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1910,7 @@ func (x *UpdateHoldsResponse) String() string {
 func (*UpdateHoldsResponse) ProtoMessage() {}
 
 func (x *UpdateHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[19]
+	mi := &file_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1923,7 @@ func (x *UpdateHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{19}
+	return file_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateHoldsResponse) GetMinSequence() uint64 {
@@ -1886,7 +1957,7 @@ type NamespaceCommand struct {
 	HasTrash bool `protobuf:"varint,83,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"`
 	// Set with each change from feature level 4 on: the file audit keeps every entry that a rename or removal takes from a file.
 	AuditsEveryEntry bool `protobuf:"varint,141,opt,name=audits_every_entry,json=auditsEveryEntry,proto3" json:"audits_every_entry,omitempty"`
-	// Set with each change from feature level 4 on: it updates Inode.renamed_parent and Inode.removal_index.
+	// Set with each change from feature level 4 on: it updates Inode.name_changes.
 	TracksNames bool `protobuf:"varint,150,opt,name=tracks_names,json=tracksNames,proto3" json:"tracks_names,omitempty"`
 	// With a change, from feature level 4 on: the session and sequence of each LockRecord whose watching_files have had a
 	// CommitFence since it was stored.
@@ -1903,7 +1974,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1986,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[20]
+	mi := &file_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1999,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{20}
+	return file_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceCommand) GetCommand() isNamespaceCommand_Command {
@@ -2148,7 +2219,7 @@ type NamedContents struct {
 
 func (x *NamedContents) Reset() {
 	*x = NamedContents{}
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2231,7 @@ func (x *NamedContents) String() string {
 func (*NamedContents) ProtoMessage() {}
 
 func (x *NamedContents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[21]
+	mi := &file_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2244,7 @@ func (x *NamedContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedContents.ProtoReflect.Descriptor instead.
 func (*NamedContents) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{21}
+	return file_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamedContents) GetFile() []byte {
@@ -2219,7 +2290,7 @@ type TrashRecord struct {
 
 func (x *TrashRecord) Reset() {
 	*x = TrashRecord{}
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2302,7 @@ func (x *TrashRecord) String() string {
 func (*TrashRecord) ProtoMessage() {}
 
 func (x *TrashRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[22]
+	mi := &file_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2315,7 @@ func (x *TrashRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashRecord.ProtoReflect.Descriptor instead.
 func (*TrashRecord) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{22}
+	return file_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrashRecord) GetId() uint64 {
@@ -2332,7 +2403,7 @@ type TrashPolicy struct {
 
 func (x *TrashPolicy) Reset() {
 	*x = TrashPolicy{}
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2415,7 @@ func (x *TrashPolicy) String() string {
 func (*TrashPolicy) ProtoMessage() {}
 
 func (x *TrashPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[23]
+	mi := &file_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2428,7 @@ func (x *TrashPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashPolicy.ProtoReflect.Descriptor instead.
 func (*TrashPolicy) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{23}
+	return file_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrashPolicy) GetVersion() uint64 {
@@ -2407,7 +2478,7 @@ type TrashSummary struct {
 
 func (x *TrashSummary) Reset() {
 	*x = TrashSummary{}
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2490,7 @@ func (x *TrashSummary) String() string {
 func (*TrashSummary) ProtoMessage() {}
 
 func (x *TrashSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[24]
+	mi := &file_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2503,7 @@ func (x *TrashSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashSummary.ProtoReflect.Descriptor instead.
 func (*TrashSummary) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{24}
+	return file_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrashSummary) GetPolicy() *TrashPolicy {
@@ -2497,7 +2568,7 @@ type SetTrashPolicyRequest struct {
 
 func (x *SetTrashPolicyRequest) Reset() {
 	*x = SetTrashPolicyRequest{}
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2580,7 @@ func (x *SetTrashPolicyRequest) String() string {
 func (*SetTrashPolicyRequest) ProtoMessage() {}
 
 func (x *SetTrashPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[25]
+	mi := &file_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2593,7 @@ func (x *SetTrashPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTrashPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetTrashPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{25}
+	return file_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetTrashPolicyRequest) GetVolume() uint64 {
@@ -2572,7 +2643,7 @@ type ChangeNamespaceRequest_Create struct {
 
 func (x *ChangeNamespaceRequest_Create) Reset() {
 	*x = ChangeNamespaceRequest_Create{}
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2655,7 @@ func (x *ChangeNamespaceRequest_Create) String() string {
 func (*ChangeNamespaceRequest_Create) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[26]
+	mi := &file_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2668,7 @@ func (x *ChangeNamespaceRequest_Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Create.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Create) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ChangeNamespaceRequest_Create) GetFile() []byte {
@@ -2685,7 +2756,7 @@ type ChangeNamespaceRequest_Link struct {
 
 func (x *ChangeNamespaceRequest_Link) Reset() {
 	*x = ChangeNamespaceRequest_Link{}
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2768,7 @@ func (x *ChangeNamespaceRequest_Link) String() string {
 func (*ChangeNamespaceRequest_Link) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[27]
+	mi := &file_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2781,7 @@ func (x *ChangeNamespaceRequest_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Link.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Link) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *ChangeNamespaceRequest_Link) GetKey() *EntryKey {
@@ -2752,7 +2823,7 @@ type ChangeNamespaceRequest_Remove struct {
 
 func (x *ChangeNamespaceRequest_Remove) Reset() {
 	*x = ChangeNamespaceRequest_Remove{}
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2835,7 @@ func (x *ChangeNamespaceRequest_Remove) String() string {
 func (*ChangeNamespaceRequest_Remove) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[28]
+	mi := &file_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2848,7 @@ func (x *ChangeNamespaceRequest_Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Remove.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Remove) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 2}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *ChangeNamespaceRequest_Remove) GetKey() *EntryKey {
@@ -2811,7 +2882,7 @@ type ChangeNamespaceRequest_Rename struct {
 
 func (x *ChangeNamespaceRequest_Rename) Reset() {
 	*x = ChangeNamespaceRequest_Rename{}
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2894,7 @@ func (x *ChangeNamespaceRequest_Rename) String() string {
 func (*ChangeNamespaceRequest_Rename) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[29]
+	mi := &file_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2907,7 @@ func (x *ChangeNamespaceRequest_Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNamespaceRequest_Rename.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_Rename) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 3}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 3}
 }
 
 func (x *ChangeNamespaceRequest_Rename) GetSource() *EntryKey {
@@ -2897,7 +2968,7 @@ type ChangeNamespaceRequest_ResealName struct {
 
 func (x *ChangeNamespaceRequest_ResealName) Reset() {
 	*x = ChangeNamespaceRequest_ResealName{}
-	mi := &file_namespace_proto_msgTypes[30]
+	mi := &file_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2980,7 @@ func (x *ChangeNamespaceRequest_ResealName) String() string {
 func (*ChangeNamespaceRequest_ResealName) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[30]
+	mi := &file_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2993,7 @@ func (x *ChangeNamespaceRequest_ResealName) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use ChangeNamespaceRequest_ResealName.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_ResealName) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 4}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 4}
 }
 
 func (x *ChangeNamespaceRequest_ResealName) GetKey() *EntryKey {
@@ -2970,7 +3041,7 @@ type ChangeNamespaceRequest_SetAttributes struct {
 
 func (x *ChangeNamespaceRequest_SetAttributes) Reset() {
 	*x = ChangeNamespaceRequest_SetAttributes{}
-	mi := &file_namespace_proto_msgTypes[31]
+	mi := &file_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3053,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) String() string {
 func (*ChangeNamespaceRequest_SetAttributes) ProtoMessage() {}
 
 func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[31]
+	mi := &file_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3066,7 @@ func (x *ChangeNamespaceRequest_SetAttributes) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeNamespaceRequest_SetAttributes.ProtoReflect.Descriptor instead.
 func (*ChangeNamespaceRequest_SetAttributes) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{14, 5}
+	return file_namespace_proto_rawDescGZIP(), []int{15, 5}
 }
 
 func (x *ChangeNamespaceRequest_SetAttributes) GetFile() []byte {
@@ -3044,7 +3115,7 @@ type UpdateHoldsRequest_Hold struct {
 
 func (x *UpdateHoldsRequest_Hold) Reset() {
 	*x = UpdateHoldsRequest_Hold{}
-	mi := &file_namespace_proto_msgTypes[32]
+	mi := &file_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3127,7 @@ func (x *UpdateHoldsRequest_Hold) String() string {
 func (*UpdateHoldsRequest_Hold) ProtoMessage() {}
 
 func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[32]
+	mi := &file_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3140,7 @@ func (x *UpdateHoldsRequest_Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldsRequest_Hold.ProtoReflect.Descriptor instead.
 func (*UpdateHoldsRequest_Hold) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{18, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *UpdateHoldsRequest_Hold) GetFile() []byte {
@@ -3106,7 +3177,7 @@ type NamespaceCommand_ReclaimOrphans struct {
 
 func (x *NamespaceCommand_ReclaimOrphans) Reset() {
 	*x = NamespaceCommand_ReclaimOrphans{}
-	mi := &file_namespace_proto_msgTypes[33]
+	mi := &file_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3189,7 @@ func (x *NamespaceCommand_ReclaimOrphans) String() string {
 func (*NamespaceCommand_ReclaimOrphans) ProtoMessage() {}
 
 func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[33]
+	mi := &file_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3202,7 @@ func (x *NamespaceCommand_ReclaimOrphans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_ReclaimOrphans.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_ReclaimOrphans) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{20, 0}
+	return file_namespace_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *NamespaceCommand_ReclaimOrphans) GetThroughSequence() uint64 {
@@ -3168,7 +3239,7 @@ type NamespaceCommand_TrimTombstones struct {
 
 func (x *NamespaceCommand_TrimTombstones) Reset() {
 	*x = NamespaceCommand_TrimTombstones{}
-	mi := &file_namespace_proto_msgTypes[34]
+	mi := &file_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3251,7 @@ func (x *NamespaceCommand_TrimTombstones) String() string {
 func (*NamespaceCommand_TrimTombstones) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[34]
+	mi := &file_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3264,7 @@ func (x *NamespaceCommand_TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrimTombstones.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{20, 1}
+	return file_namespace_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *NamespaceCommand_TrimTombstones) GetTargetShard() uint32 {
@@ -3228,7 +3299,7 @@ type NamespaceCommand_TrashRecords struct {
 
 func (x *NamespaceCommand_TrashRecords) Reset() {
 	*x = NamespaceCommand_TrashRecords{}
-	mi := &file_namespace_proto_msgTypes[35]
+	mi := &file_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3311,7 @@ func (x *NamespaceCommand_TrashRecords) String() string {
 func (*NamespaceCommand_TrashRecords) ProtoMessage() {}
 
 func (x *NamespaceCommand_TrashRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[35]
+	mi := &file_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3324,7 @@ func (x *NamespaceCommand_TrashRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand_TrashRecords.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand_TrashRecords) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{20, 2}
+	return file_namespace_proto_rawDescGZIP(), []int{21, 2}
 }
 
 func (x *NamespaceCommand_TrashRecords) GetVolume() uint64 {
@@ -3275,7 +3346,7 @@ var File_namespace_proto protoreflect.FileDescriptor
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
 	"\x0fnamespace.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xa9\t\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x10read_lease.proto\x1a\vshard.proto\"\xc3\t\n" +
 	"\x05Inode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.blindfs.Inode.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3299,9 +3370,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\rtrash_version\x18R \x01(\x04R\ftrashVersion\x12*\n" +
 	"\x11trash_block_count\x18S \x01(\x04R\x0ftrashBlockCount\x12%\n" +
 	"\x0etrash_snapshot\x18U \x01(\x04R\rtrashSnapshot\x12+\n" +
-	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x12&\n" +
-	"\x0erenamed_parent\x18\x96\x01 \x01(\fR\rrenamedParent\x12$\n" +
-	"\rremoval_index\x18\x97\x01 \x01(\x04R\fremovalIndex\x12\x1e\n" +
+	"\x11stale_trash_index\x18\x8c\x01 \x01(\x04R\x0fstaleTrashIndex\x127\n" +
+	"\fname_changes\x18\x98\x01 \x03(\v2\x13.blindfs.NameChangeR\vnameChanges\x12-\n" +
+	"\x12name_history_index\x18\x97\x01 \x01(\x04R\x10nameHistoryIndex\x12\x1e\n" +
 	"\n" +
 	"version_of\x18\xbe\x01 \x01(\fR\tversionOf\x12\x16\n" +
 	"\x06parent\x18\n" +
@@ -3324,7 +3395,13 @@ const file_namespace_proto_rawDesc = "" +
 	"TrashState\x12\x0f\n" +
 	"\vNOT_TRASHED\x10\x00\x12\v\n" +
 	"\aTRASHED\x10\x01\x12\r\n" +
-	"\tRESTORING\x10\x02\"B\n" +
+	"\tRESTORING\x10\x02\"\x98\x01\n" +
+	"\n" +
+	"NameChange\x12!\n" +
+	"\fchange_index\x18\x01 \x01(\x04R\vchangeIndex\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x06R\x06source\x12 \n" +
+	"\vdestination\x18\x03 \x01(\x06R\vdestination\x12-\n" +
+	"\x12destination_parent\x18\x04 \x01(\fR\x11destinationParent\"B\n" +
 	"\x0eVersionedValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"f\n" +
@@ -3573,111 +3650,113 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_namespace_proto_goTypes = []any{
 	(Inode_Type)(0),                              // 0: blindfs.Inode.Type
 	(Inode_TrashState)(0),                        // 1: blindfs.Inode.TrashState
 	(*Inode)(nil),                                // 2: blindfs.Inode
-	(*VersionedValue)(nil),                       // 3: blindfs.VersionedValue
-	(*EntryKey)(nil),                             // 4: blindfs.EntryKey
-	(*EntryValue)(nil),                           // 5: blindfs.EntryValue
-	(*EntryCondition)(nil),                       // 6: blindfs.EntryCondition
-	(*InodeView)(nil),                            // 7: blindfs.InodeView
-	(*ChangedInode)(nil),                         // 8: blindfs.ChangedInode
-	(*GetInodeRequest)(nil),                      // 9: blindfs.GetInodeRequest
-	(*ResolveNamesRequest)(nil),                  // 10: blindfs.ResolveNamesRequest
-	(*ResolveNamesResponse)(nil),                 // 11: blindfs.ResolveNamesResponse
-	(*ListNameEpochsRequest)(nil),                // 12: blindfs.ListNameEpochsRequest
-	(*ListNameEpochsResponse)(nil),               // 13: blindfs.ListNameEpochsResponse
-	(*ListDirectoryRequest)(nil),                 // 14: blindfs.ListDirectoryRequest
-	(*ListDirectoryResponse)(nil),                // 15: blindfs.ListDirectoryResponse
-	(*ChangeNamespaceRequest)(nil),               // 16: blindfs.ChangeNamespaceRequest
-	(*RequiredGeneration)(nil),                   // 17: blindfs.RequiredGeneration
-	(*ReserveInodeRequest)(nil),                  // 18: blindfs.ReserveInodeRequest
-	(*NamespaceOutcome)(nil),                     // 19: blindfs.NamespaceOutcome
-	(*UpdateHoldsRequest)(nil),                   // 20: blindfs.UpdateHoldsRequest
-	(*UpdateHoldsResponse)(nil),                  // 21: blindfs.UpdateHoldsResponse
-	(*NamespaceCommand)(nil),                     // 22: blindfs.NamespaceCommand
-	(*NamedContents)(nil),                        // 23: blindfs.NamedContents
-	(*TrashRecord)(nil),                          // 24: blindfs.TrashRecord
-	(*TrashPolicy)(nil),                          // 25: blindfs.TrashPolicy
-	(*TrashSummary)(nil),                         // 26: blindfs.TrashSummary
-	(*SetTrashPolicyRequest)(nil),                // 27: blindfs.SetTrashPolicyRequest
-	(*ChangeNamespaceRequest_Create)(nil),        // 28: blindfs.ChangeNamespaceRequest.Create
-	(*ChangeNamespaceRequest_Link)(nil),          // 29: blindfs.ChangeNamespaceRequest.Link
-	(*ChangeNamespaceRequest_Remove)(nil),        // 30: blindfs.ChangeNamespaceRequest.Remove
-	(*ChangeNamespaceRequest_Rename)(nil),        // 31: blindfs.ChangeNamespaceRequest.Rename
-	(*ChangeNamespaceRequest_ResealName)(nil),    // 32: blindfs.ChangeNamespaceRequest.ResealName
-	(*ChangeNamespaceRequest_SetAttributes)(nil), // 33: blindfs.ChangeNamespaceRequest.SetAttributes
-	(*UpdateHoldsRequest_Hold)(nil),              // 34: blindfs.UpdateHoldsRequest.Hold
-	(*NamespaceCommand_ReclaimOrphans)(nil),      // 35: blindfs.NamespaceCommand.ReclaimOrphans
-	(*NamespaceCommand_TrimTombstones)(nil),      // 36: blindfs.NamespaceCommand.TrimTombstones
-	(*NamespaceCommand_TrashRecords)(nil),        // 37: blindfs.NamespaceCommand.TrashRecords
-	(*ContentsVersion)(nil),                      // 38: blindfs.ContentsVersion
-	(*FileState)(nil),                            // 39: blindfs.FileState
-	(*OperationID)(nil),                          // 40: blindfs.OperationID
-	(*OwnReadLeases)(nil),                        // 41: blindfs.OwnReadLeases
-	(*FileAuditDevice)(nil),                      // 42: blindfs.FileAuditDevice
-	(*ContentsHistory)(nil),                      // 43: blindfs.ContentsHistory
+	(*NameChange)(nil),                           // 3: blindfs.NameChange
+	(*VersionedValue)(nil),                       // 4: blindfs.VersionedValue
+	(*EntryKey)(nil),                             // 5: blindfs.EntryKey
+	(*EntryValue)(nil),                           // 6: blindfs.EntryValue
+	(*EntryCondition)(nil),                       // 7: blindfs.EntryCondition
+	(*InodeView)(nil),                            // 8: blindfs.InodeView
+	(*ChangedInode)(nil),                         // 9: blindfs.ChangedInode
+	(*GetInodeRequest)(nil),                      // 10: blindfs.GetInodeRequest
+	(*ResolveNamesRequest)(nil),                  // 11: blindfs.ResolveNamesRequest
+	(*ResolveNamesResponse)(nil),                 // 12: blindfs.ResolveNamesResponse
+	(*ListNameEpochsRequest)(nil),                // 13: blindfs.ListNameEpochsRequest
+	(*ListNameEpochsResponse)(nil),               // 14: blindfs.ListNameEpochsResponse
+	(*ListDirectoryRequest)(nil),                 // 15: blindfs.ListDirectoryRequest
+	(*ListDirectoryResponse)(nil),                // 16: blindfs.ListDirectoryResponse
+	(*ChangeNamespaceRequest)(nil),               // 17: blindfs.ChangeNamespaceRequest
+	(*RequiredGeneration)(nil),                   // 18: blindfs.RequiredGeneration
+	(*ReserveInodeRequest)(nil),                  // 19: blindfs.ReserveInodeRequest
+	(*NamespaceOutcome)(nil),                     // 20: blindfs.NamespaceOutcome
+	(*UpdateHoldsRequest)(nil),                   // 21: blindfs.UpdateHoldsRequest
+	(*UpdateHoldsResponse)(nil),                  // 22: blindfs.UpdateHoldsResponse
+	(*NamespaceCommand)(nil),                     // 23: blindfs.NamespaceCommand
+	(*NamedContents)(nil),                        // 24: blindfs.NamedContents
+	(*TrashRecord)(nil),                          // 25: blindfs.TrashRecord
+	(*TrashPolicy)(nil),                          // 26: blindfs.TrashPolicy
+	(*TrashSummary)(nil),                         // 27: blindfs.TrashSummary
+	(*SetTrashPolicyRequest)(nil),                // 28: blindfs.SetTrashPolicyRequest
+	(*ChangeNamespaceRequest_Create)(nil),        // 29: blindfs.ChangeNamespaceRequest.Create
+	(*ChangeNamespaceRequest_Link)(nil),          // 30: blindfs.ChangeNamespaceRequest.Link
+	(*ChangeNamespaceRequest_Remove)(nil),        // 31: blindfs.ChangeNamespaceRequest.Remove
+	(*ChangeNamespaceRequest_Rename)(nil),        // 32: blindfs.ChangeNamespaceRequest.Rename
+	(*ChangeNamespaceRequest_ResealName)(nil),    // 33: blindfs.ChangeNamespaceRequest.ResealName
+	(*ChangeNamespaceRequest_SetAttributes)(nil), // 34: blindfs.ChangeNamespaceRequest.SetAttributes
+	(*UpdateHoldsRequest_Hold)(nil),              // 35: blindfs.UpdateHoldsRequest.Hold
+	(*NamespaceCommand_ReclaimOrphans)(nil),      // 36: blindfs.NamespaceCommand.ReclaimOrphans
+	(*NamespaceCommand_TrimTombstones)(nil),      // 37: blindfs.NamespaceCommand.TrimTombstones
+	(*NamespaceCommand_TrashRecords)(nil),        // 38: blindfs.NamespaceCommand.TrashRecords
+	(*ContentsVersion)(nil),                      // 39: blindfs.ContentsVersion
+	(*FileState)(nil),                            // 40: blindfs.FileState
+	(*OperationID)(nil),                          // 41: blindfs.OperationID
+	(*OwnReadLeases)(nil),                        // 42: blindfs.OwnReadLeases
+	(*FileAuditDevice)(nil),                      // 43: blindfs.FileAuditDevice
+	(*ContentsHistory)(nil),                      // 44: blindfs.ContentsHistory
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Inode.type:type_name -> blindfs.Inode.Type
-	3,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
-	38, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
+	4,  // 1: blindfs.Inode.attributes:type_name -> blindfs.VersionedValue
+	39, // 2: blindfs.Inode.min_contents:type_name -> blindfs.ContentsVersion
 	1,  // 3: blindfs.Inode.trash_state:type_name -> blindfs.Inode.TrashState
-	4,  // 4: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
-	2,  // 5: blindfs.InodeView.inode:type_name -> blindfs.Inode
-	39, // 6: blindfs.InodeView.state:type_name -> blindfs.FileState
-	3,  // 7: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
-	8,  // 8: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
-	2,  // 9: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
-	4,  // 10: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
-	7,  // 11: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
-	2,  // 12: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
-	7,  // 13: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
-	2,  // 14: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
-	40, // 15: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
-	28, // 16: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
-	29, // 17: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
-	30, // 18: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
-	31, // 19: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
-	33, // 20: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
-	32, // 21: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
-	6,  // 22: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
-	41, // 23: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
-	17, // 24: blindfs.ChangeNamespaceRequest.required_generations:type_name -> blindfs.RequiredGeneration
-	7,  // 25: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
-	34, // 26: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
-	16, // 27: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
-	20, // 28: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
-	35, // 29: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
-	36, // 30: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
-	37, // 31: blindfs.NamespaceCommand.purge_trash:type_name -> blindfs.NamespaceCommand.TrashRecords
-	37, // 32: blindfs.NamespaceCommand.begin_restore:type_name -> blindfs.NamespaceCommand.TrashRecords
-	27, // 33: blindfs.NamespaceCommand.set_trash_policy:type_name -> blindfs.SetTrashPolicyRequest
-	23, // 34: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
-	40, // 35: blindfs.NamespaceCommand.fenced_watches:type_name -> blindfs.OperationID
-	42, // 36: blindfs.NamespaceCommand.author:type_name -> blindfs.FileAuditDevice
-	43, // 37: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
-	25, // 38: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
-	25, // 39: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
-	0,  // 40: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
-	4,  // 41: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
-	4,  // 42: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
-	5,  // 43: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
-	4,  // 44: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
-	4,  // 45: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
-	4,  // 46: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
-	5,  // 47: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
-	5,  // 48: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
-	4,  // 49: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
-	5,  // 50: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
-	3,  // 51: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	3,  // 4: blindfs.Inode.name_changes:type_name -> blindfs.NameChange
+	5,  // 5: blindfs.EntryCondition.key:type_name -> blindfs.EntryKey
+	2,  // 6: blindfs.InodeView.inode:type_name -> blindfs.Inode
+	40, // 7: blindfs.InodeView.state:type_name -> blindfs.FileState
+	4,  // 8: blindfs.InodeView.extended_attributes:type_name -> blindfs.VersionedValue
+	9,  // 9: blindfs.InodeView.changed_inodes:type_name -> blindfs.ChangedInode
+	2,  // 10: blindfs.ChangedInode.inode:type_name -> blindfs.Inode
+	5,  // 11: blindfs.ResolveNamesRequest.steps:type_name -> blindfs.EntryKey
+	8,  // 12: blindfs.ResolveNamesResponse.views:type_name -> blindfs.InodeView
+	2,  // 13: blindfs.ResolveNamesResponse.directory:type_name -> blindfs.Inode
+	8,  // 14: blindfs.ListDirectoryResponse.views:type_name -> blindfs.InodeView
+	2,  // 15: blindfs.ListDirectoryResponse.directory:type_name -> blindfs.Inode
+	41, // 16: blindfs.ChangeNamespaceRequest.operation:type_name -> blindfs.OperationID
+	29, // 17: blindfs.ChangeNamespaceRequest.create:type_name -> blindfs.ChangeNamespaceRequest.Create
+	30, // 18: blindfs.ChangeNamespaceRequest.link:type_name -> blindfs.ChangeNamespaceRequest.Link
+	31, // 19: blindfs.ChangeNamespaceRequest.remove:type_name -> blindfs.ChangeNamespaceRequest.Remove
+	32, // 20: blindfs.ChangeNamespaceRequest.rename:type_name -> blindfs.ChangeNamespaceRequest.Rename
+	34, // 21: blindfs.ChangeNamespaceRequest.set_attributes:type_name -> blindfs.ChangeNamespaceRequest.SetAttributes
+	33, // 22: blindfs.ChangeNamespaceRequest.reseal_name:type_name -> blindfs.ChangeNamespaceRequest.ResealName
+	7,  // 23: blindfs.ChangeNamespaceRequest.conditions:type_name -> blindfs.EntryCondition
+	42, // 24: blindfs.ChangeNamespaceRequest.own_leases:type_name -> blindfs.OwnReadLeases
+	18, // 25: blindfs.ChangeNamespaceRequest.required_generations:type_name -> blindfs.RequiredGeneration
+	8,  // 26: blindfs.NamespaceOutcome.view:type_name -> blindfs.InodeView
+	35, // 27: blindfs.UpdateHoldsRequest.holds:type_name -> blindfs.UpdateHoldsRequest.Hold
+	17, // 28: blindfs.NamespaceCommand.change:type_name -> blindfs.ChangeNamespaceRequest
+	21, // 29: blindfs.NamespaceCommand.update_holds:type_name -> blindfs.UpdateHoldsRequest
+	36, // 30: blindfs.NamespaceCommand.reclaim_orphans:type_name -> blindfs.NamespaceCommand.ReclaimOrphans
+	37, // 31: blindfs.NamespaceCommand.trim_tombstones:type_name -> blindfs.NamespaceCommand.TrimTombstones
+	38, // 32: blindfs.NamespaceCommand.purge_trash:type_name -> blindfs.NamespaceCommand.TrashRecords
+	38, // 33: blindfs.NamespaceCommand.begin_restore:type_name -> blindfs.NamespaceCommand.TrashRecords
+	28, // 34: blindfs.NamespaceCommand.set_trash_policy:type_name -> blindfs.SetTrashPolicyRequest
+	24, // 35: blindfs.NamespaceCommand.named_contents:type_name -> blindfs.NamedContents
+	41, // 36: blindfs.NamespaceCommand.fenced_watches:type_name -> blindfs.OperationID
+	43, // 37: blindfs.NamespaceCommand.author:type_name -> blindfs.FileAuditDevice
+	44, // 38: blindfs.NamedContents.history:type_name -> blindfs.ContentsHistory
+	26, // 39: blindfs.TrashSummary.policy:type_name -> blindfs.TrashPolicy
+	26, // 40: blindfs.SetTrashPolicyRequest.policy:type_name -> blindfs.TrashPolicy
+	0,  // 41: blindfs.ChangeNamespaceRequest.Create.type:type_name -> blindfs.Inode.Type
+	5,  // 42: blindfs.ChangeNamespaceRequest.Create.key:type_name -> blindfs.EntryKey
+	5,  // 43: blindfs.ChangeNamespaceRequest.Link.key:type_name -> blindfs.EntryKey
+	6,  // 44: blindfs.ChangeNamespaceRequest.Link.value:type_name -> blindfs.EntryValue
+	5,  // 45: blindfs.ChangeNamespaceRequest.Remove.key:type_name -> blindfs.EntryKey
+	5,  // 46: blindfs.ChangeNamespaceRequest.Rename.source:type_name -> blindfs.EntryKey
+	5,  // 47: blindfs.ChangeNamespaceRequest.Rename.destination:type_name -> blindfs.EntryKey
+	6,  // 48: blindfs.ChangeNamespaceRequest.Rename.destination_value:type_name -> blindfs.EntryValue
+	6,  // 49: blindfs.ChangeNamespaceRequest.Rename.source_value:type_name -> blindfs.EntryValue
+	5,  // 50: blindfs.ChangeNamespaceRequest.ResealName.key:type_name -> blindfs.EntryKey
+	6,  // 51: blindfs.ChangeNamespaceRequest.ResealName.value:type_name -> blindfs.EntryValue
+	4,  // 52: blindfs.ChangeNamespaceRequest.SetAttributes.value:type_name -> blindfs.VersionedValue
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -3690,7 +3769,7 @@ func file_namespace_proto_init() {
 	file_file_audit_proto_init()
 	file_read_lease_proto_init()
 	file_shard_proto_init()
-	file_namespace_proto_msgTypes[14].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[15].OneofWrappers = []any{
 		(*ChangeNamespaceRequest_Create_)(nil),
 		(*ChangeNamespaceRequest_Link_)(nil),
 		(*ChangeNamespaceRequest_Remove_)(nil),
@@ -3698,7 +3777,7 @@ func file_namespace_proto_init() {
 		(*ChangeNamespaceRequest_SetAttributes_)(nil),
 		(*ChangeNamespaceRequest_ResealName_)(nil),
 	}
-	file_namespace_proto_msgTypes[20].OneofWrappers = []any{
+	file_namespace_proto_msgTypes[21].OneofWrappers = []any{
 		(*NamespaceCommand_Change)(nil),
 		(*NamespaceCommand_UpdateHolds)(nil),
 		(*NamespaceCommand_ReleaseSession)(nil),
@@ -3714,7 +3793,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,7 +42,7 @@ func (t treeReader) exportInode(file []byte) *wire.InodeView {
 
 // clearUnexportedFields removes what a backup does not store. TrashState is zero in an inode with links.
 func clearUnexportedFields(inode *wire.Inode) {
-	inode.MinContents, inode.IsFromSpare, inode.RenamedParent, inode.RemovalIndex = nil, false, nil, 0
+	inode.MinContents, inode.IsFromSpare, inode.NameChanges, inode.NameHistoryIndex = nil, false, nil, 0
 	inode.TrashCount, inode.TrashVersion, inode.AdditionIndex, inode.GenerationBase, inode.StaleTrashIndex = 0, 0, 0, 0, 0
 }
 

@@ -166,6 +166,10 @@ func (t treeWriter) renameEntry(rename *wire.ChangeNamespaceRequest_Rename) erro
 	if destination != nil && !exchange {
 		t.addTrashRecord(rename.Destination.Parent, destination, true)
 	}
+	sourceKey, destinationKey := t.encodeEntryKey(rename.Source), t.encodeEntryKey(rename.Destination)
+	if t.recordRename(source, sourceKey, destinationKey); exchange {
+		t.recordRename(destination, destinationKey, sourceKey)
+	}
 	t.setEntry(rename.Destination, rename.DestinationValue)
 	t.setEntry(rename.Source, rename.SourceValue)
 	return nil

@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"bytes"
-
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
@@ -57,7 +55,7 @@ func (t treeWriter) setEntry(key *wire.EntryKey, value *wire.EntryValue) {
 			parent.SubdirectoryCount--
 		}
 		if t.command.GetTracksNames() && !t.isRenamed(previous.Child) {
-			child.RemovalIndex = t.getChangeIndex()
+			t.recordRemoval(child, entryKey)
 		}
 		t.storeChangedInode(format.FileID(previous.Child), child)
 	}
@@ -80,18 +78,9 @@ func (t treeWriter) storeEntry(key *wire.EntryKey, value *wire.EntryValue, paren
 		child.Parent = key.Parent
 		parent.SubdirectoryCount++
 	}
-	if t.command.GetTracksNames() && t.isRenamed(value.Child) {
-		child.RenamedParent = key.Parent
-	}
 	t.storeChangedInode(format.FileID(value.Child), child)
 	// Only the known fields are stored, so the size limits hold.
 	t.tx.Set(t.encodeEntryKey(key), wire.MustMarshal(&wire.EntryValue{Child: value.Child, SealedName: value.SealedName}))
-}
-
-// isRenamed reports whether the command is a rename that gives file a new name.
-func (t treeWriter) isRenamed(file []byte) bool {
-	rename := t.command.GetChange().GetRename()
-	return bytes.Equal(file, rename.GetDestinationValue().GetChild()) || bytes.Equal(file, rename.GetSourceValue().GetChild())
 }
 
 // storeChangedDirectory follows a change of the entries of directory.
