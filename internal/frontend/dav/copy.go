@@ -177,7 +177,11 @@ func (e *exchange) createCopy(entry *copiedEntry, mayOverwrite bool) error {
 		return e.volume.Symlink(e.ctx, entry.linkTarget, entry.destination)
 	case !entry.mode.IsDir():
 		options := vfs.PutOptions{Mode: entry.mode.Perm(), ExtendedAttributes: entry.attributes, NoReplace: !mayOverwrite}
-		return e.putFile(entry.destination, vfs.NewSparseReader(entry.snapshot, &download{snapshot: entry.snapshot}), options)
+		err := e.putFile(entry.destination, vfs.NewSparseReader(entry.snapshot, &download{snapshot: entry.snapshot}), options)
+		if err == nil && options.Mode == 0 { // Put takes this mode as unset.
+			err = e.volume.Chmod(e.ctx, entry.destination, 0)
+		}
+		return err
 	}
 	if err := e.volume.Mkdir(e.ctx, entry.destination, entry.mode.Perm()); err != nil {
 		return err

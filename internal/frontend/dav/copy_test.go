@@ -37,3 +37,14 @@ func TestCopyKeepsHoles(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, getAttributes(info).StoredBlockCount, uint64(10))
 }
+
+func TestCopyKeepsModeWithoutPermissions(t *testing.T) {
+	runWithSimulatedServer(t, func(s *testServer) {
+		s.requireStatus(http.StatusCreated, "PUT", "/sealed", "text")
+		require.NoError(s, s.volume.Chmod(s.Context(), "/sealed", 0))
+		s.requireStatus(http.StatusCreated, "COPY", "/sealed", "", "Destination", "/copy")
+		info, err := s.volume.Stat(s.Context(), "/copy")
+		require.NoError(s, err)
+		require.Zero(s, info.Mode())
+	})
+}
