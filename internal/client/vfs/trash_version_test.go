@@ -314,3 +314,15 @@ func TestTrashKeepsNewestVersionsOfFile(t *testing.T) {
 		requireContents(t, f.Volume, "/oldest", "2")
 	})
 }
+
+func TestPurgeOfVolumeEndsTrashVersions(t *testing.T) {
+	runVersionTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", "first")
+		f.saveInPlace("/brief", "second")
+		require.NoError(t, f.CreateSnapshot(t.Context(), "between"))
+		f.saveInPlace("/brief", "third")
+		require.NoError(t, f.client.DeleteVolume(t.Context(), simcluster.VolumeName))
+		require.NoError(t, f.client.PurgeVolume(t.Context(), simcluster.VolumeName))
+		require.Zero(t, f.countReferencedBlocks())
+	})
+}
