@@ -165,7 +165,7 @@ func TestDeleteOnCloseFollowsRenameOfOneOfTwoHardLinks(t *testing.T) {
 	})
 }
 
-// The steps link, rename and remove entries of the open file, or rotate the key. "other" is at first the name of another file.
+// The steps link, rename and remove entries of the open file, or rotate the key. "spare" is at first the name of another file.
 func TestDeleteOnCloseFollowsItsOwnHardLink(t *testing.T) {
 	for steps, expected := range map[string][]string{
 		"mv brief a; mv a b; ln b link":                         {"link"},
@@ -173,11 +173,11 @@ func TestDeleteOnCloseFollowsItsOwnHardLink(t *testing.T) {
 		"ln brief link; mv brief a; mv link b; mv a link":       {"b"},
 		"ln brief link; mv brief a; rm link; mv a b; ln b a":    {"a"},
 		"ln brief link; rotate; mv brief a; rotate; mv a b":     {"link"},
-		"ln brief link; mv brief other; ln other b; mv other c": {"b", "link"},
+		"ln brief link; mv brief spare; ln spare b; mv spare c": {"b", "link"},
 	} {
 		t.Run(steps, func(t *testing.T) {
 			runRenameTest(t, func(f renameFixture) {
-				f.bob.writeFile(`inbox\other`, "other")
+				f.bob.writeFile(`inbox\spare`, "spare")
 				file := f.openBrief(winfs.DeleteOnClose)
 				for step := range strings.SplitSeq(steps, "; ") {
 					switch words := strings.Fields(step); words[0] {
@@ -192,7 +192,7 @@ func TestDeleteOnCloseFollowsItsOwnHardLink(t *testing.T) {
 					}
 				}
 				require.NoError(f, file.Close())
-				require.NoError(f, f.other.RemoveAll(f.Context(), "/inbox/other"))
+				require.NoError(f, f.other.RemoveAll(f.Context(), "/inbox/spare"))
 				f.requireNames("/inbox", expected...)
 			})
 		})
