@@ -20,3 +20,6 @@ Administrators now need the lease too, so such a server stops serving them after
 The rescue commands have no fix: they exist for a server without a quorum, which cannot tell an outage from a partition behind which a revocation was committed.
 Requiring the revocations of a majority of the storage servers would make the test pass, and fix nothing: the caller's own `--lost-storage` exempts those that do not answer, as it must after their loss.
 `TestCutOffServerRefusesForceRejoinOfRevokedAdministrator` is expected to fail.
+
+As a proof: in one history, the majority is destroyed and an administrator runs `force-rejoin --lost` at the survivor. In the other, the majority is cut off, revokes that administrator, and the same request arrives. The survivor's disk and all
+messages that it receives are equal, so it accepts both or neither. Only a credential that cannot be revoked at all, such as the authority's key, would separate them, and then no operator could end an outage without it.

@@ -10,3 +10,6 @@
 Raft and every other call between metadata servers also identify the caller by name. The topology would have to record each server's key, and every join with a new key would need a quorum. That was not built.
 
 **Test.** `TestServerOfSameNameInOtherSiteCannotForwardCall` is expected to fail.
+
+**No fix exists without a new record or new keys.** A listener sees only the caller's certificate, and those of the two servers differ only in their keys and dates, which the cluster has never stored. The cluster ID that a caller announces is not secret.
+Asking the recorded address for its key would supply that record, but would refuse an honest peer behind a one-way link, which Raft and the tunnels must survive. No attempt was run. The rest of twin2 is fixed, so such a pair still fences.

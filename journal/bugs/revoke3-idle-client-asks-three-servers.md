@@ -10,4 +10,4 @@
 
 **Cost.** Each metadata server gets one resumed handshake per idle device and minute. For 60,000 devices and 5 servers that computes to 800 a second instead of 400, and never to more than 1,000. With 3 servers nothing changes. It was not measured.
 
-**Test.** `TestIdleClientLearnsOfRevocationWithinMinute` now has seven servers, of which one knows the revocation.
+**Test.** `TestIdleClientLearnsOfRevocationWithinMinute` now has seven servers, of which one knows each of six revocations.

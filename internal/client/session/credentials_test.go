@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -63,8 +64,10 @@ func TestIdleClientLearnsOfRevocationWithinMinute(t *testing.T) {
 		require.EqualValues(t, 1, cluster.Net.GetTraffic("laptop").ConnectionCount)
 
 		cluster.Net.Partition([]string{"laptop"}, []string{"meta3"})
-		require.NoError(t, getServerStore().AddRevocations([]*wire.Revocation{getAuthority().Revoke("meta1")}))
-		time.Sleep(time.Minute)
-		require.Len(t, store.ListRevocations(), 1)
+		for index := range 6 { // A client that asks a random subset would pass one round by chance.
+			require.NoError(t, getServerStore().AddRevocations([]*wire.Revocation{getAuthority().Revoke(fmt.Sprint("retired", index))}))
+			time.Sleep(time.Minute)
+			require.Len(t, store.ListRevocations(), index+1)
+		}
 	})
 }
