@@ -9,7 +9,7 @@ import "context"
 // maxCurrentBaseCommits bounds the attempts of applyToCurrentBase, which concurrent writers could starve.
 const maxCurrentBaseCommits = 4
 
-// MarkBuffered returns the handle for a commit of changes whose calls have already returned.
+// MarkBuffered returns the handle for a commit of changes whose calls have already returned. It takes their growth from ClaimQuota.
 func (s *Store) MarkBuffered() *Store {
 	derived := *s
 	derived.checks.isBuffered = true

@@ -43,6 +43,9 @@ func (l *lease) releaseRefused(blockCount int) {
 // refused. Whole blocks, which a sealed copy discloses too, may not decide that. The exact size then does, on the
 // base of the refused append, and that counts as a draft. The last draft is kept for a commit.
 func (t *transaction) checkSharedRefusal(ctx context.Context, refusal *wire.SubmitResponse) error {
+	if t.checks.isBuffered {
+		return nil // Its blocks are reserved.
+	}
 	var size int64
 	for _, m := range t.mutations {
 		if m.kind != kindAppend {

@@ -2,6 +2,7 @@ package content
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ type Engine struct {
 	ownChanges            *fileCache[ownCommitKey, ownChanges]
 	// combinerCount is the number of files that this client is combining for.
 	combinerCount atomic.Int32
+	// quotaReservations maps each quotaReservationKey that has been used to its *quotaReservation.
+	quotaReservations sync.Map
 }
 
 // NewEngine returns an Engine with empty caches. Its background work ends when client is closed.

@@ -300,6 +300,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 		return nil, nil, errcode.New(errcode.Conflict, "none of %d queued operations on file %v can be applied", len(queued), t.file.ID)
 	}
 	request.Create, request.Hole, request.Lease = t.isCreation, d.hole, t.lease.getID()
+	request.UseQuotaReservation = t.checks.isBuffered
 	request.UseReserve = !t.isCreation && (d.isPureTruncate() || d.hole != nil)
 	return d, request, nil
 }

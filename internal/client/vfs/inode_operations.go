@@ -55,6 +55,9 @@ type contentOperations interface {
 	HasForeignChange(ctx context.Context, id format.FileID, sinceGeneration uint64, current content.Info) (bool, error)
 	Commit(ctx context.Context, id format.FileID, batch content.Batch) error
 	CommitIfPrivate(ctx context.Context, id format.FileID, batch content.Batch, sinceGeneration uint64) error
+	ClaimQuota(ctx context.Context, id format.FileID, blockCount uint64) bool
+	FinishQuotaClaim(id format.FileID, blockCount uint64)
+	ReleaseIdleQuota(ctx context.Context)
 	Append(ctx context.Context, id format.FileID, data []byte) (int64, error)
 	Extend(ctx context.Context, id format.FileID, length int64) error
 	ZeroRange(ctx context.Context, id format.FileID, offset, byteCount int64, mayExtend bool) error

@@ -47,7 +47,7 @@ func (f *File) recordFailure(cause error) {
 	f.buffer.mutex.Lock()
 	f.buffer.failure = failure
 	f.buffer.mutex.Unlock()
-	v.releaseBatch(f.buffer.takePending())
+	v.releaseBatch(f.id, f.buffer.takePending())
 }
 
 func (f *File) getFailure() *commitFailure {

@@ -20,7 +20,7 @@ func TestCloseWithoutFlushRecordsEarlierLoss(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		file := f.file
 		require.NoError(f, file.Buffer(f.Context(), Origin{}, content.NewAppend(f.drawBytes(60*format.BlockSize))))
-		f.setQuota(1)
+		f.loseQuota()
 		time.Sleep(2 * maxBatchAge)
 		require.NotNil(f, file.getFailure())
 		f.file = f.volume.OpenFile(f.id, true)

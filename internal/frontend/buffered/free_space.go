@@ -2,6 +2,7 @@ package buffered
 
 // Many programs check only the result of write(2), where a local disk reports ENOSPC. So writes are buffered only while
 // both the quota and the cluster have a margin of free space beyond all that this Volume's changes can use.
+// Each buffered write also has its quota reserved. The margin keeps reservations from causing ENOSPC for others.
 
 import (
 	"context"
@@ -29,6 +30,8 @@ const (
 // spaceUse is an upper bound of the space that changes use. Every written block counts, even one that replaces another.
 // Holes use only quota.
 type spaceUse struct{ blockCount, holeBlockCount uint64 }
+
+func (u spaceUse) getQuotaBlocks() uint64 { return u.blockCount + u.holeBlockCount }
 
 // newSpaceUse bounds a change that writes blockCount blocks, and takes a file from size to newSize.
 func newSpaceUse(blockCount, size, newSize int64) spaceUse {
@@ -135,6 +138,7 @@ func (v *Volume) countSpace(ctx context.Context, space spaceUse) {
 	}
 	if v.isSpaceLow() {
 		_ = v.SyncAll(ctx) // The Files that wrote report a failed commit.
+		v.ReleaseIdleQuota(ctx)
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -39,15 +38,6 @@ func TestWriteThatExceedsQuotaFails(t *testing.T) {
 		require.ErrorIs(f, f.file.Buffer(f.Context(), Origin{}, content.NewAppend(data)), errcode.NoSpace)
 		require.NoError(f, f.file.Sync(f.Context()))
 		f.requireCommitted(data)
-	})
-}
-
-func TestBufferedWriteOutlastsLoweredQuota(t *testing.T) {
-	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
-		f.setQuota(1)
-		err := f.file.Sync(f.Context())
-		knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
@@ -118,12 +108,12 @@ func TestChangePastQuotaFailsAlone(t *testing.T) {
 
 func TestHoleWithoutQuotaIsBuffered(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		f.apply(content.NewWrite([]byte("x"), 1<<50))
+		f.apply(content.NewWrite([]byte("x"), format.MaxReservedQuotaBlocks/2*format.BlockSize))
 		require.Zero(f, f.statCommitted().Size)
 	})
 }
 
-// Within the margin, the write fails. Beyond it, its commit does, and the source survives a truncate and a removal.
+// Within the margin, the write fails. Beyond it, its commit does once the reservation has ended, and the source survives a truncate and a removal.
 func TestCopyKeepsSourceIfAnotherClientHasUsedTheQuota(t *testing.T) {
 	for name, quotaBlocks := range map[string]int64{"within margin": marginBlocks, "beyond margin": limitBlocks} {
 		t.Run(name, func(t *testing.T) {
@@ -138,13 +128,14 @@ func TestCopyKeepsSourceIfAnotherClientHasUsedTheQuota(t *testing.T) {
 				require.NoError(f, errors.Join(err, source.Close()))
 				f.setQuota(uint64(quotaBlocks))
 				f.apply(content.NewAppend([]byte("fetches the free quota")))
-				require.NoError(f, f.other.Truncate(ctx, other.id, (quotaBlocks-10)*format.BlockSize))
-				writeErr := f.file.Buffer(ctx, Origin{}, content.NewWrite(data, 0))
+				useQuota := func() { require.NoError(f, f.other.Truncate(ctx, other.id, (quotaBlocks-10)*format.BlockSize)) }
 				if quotaBlocks == marginBlocks {
-					require.ErrorIs(f, writeErr, errcode.NoSpace)
+					useQuota()
+					require.ErrorIs(f, f.file.Buffer(ctx, Origin{}, content.NewWrite(data, 0)), errcode.NoSpace)
 					return
 				}
-				require.NoError(f, writeErr)
+				f.apply(content.NewWrite(data, 0))
+				f.runWhileSessionEnds(useQuota)
 				require.ErrorIs(f, f.volume.Truncate(ctx, vfs.Checks{}, info.ID, 0), errcode.NoSpace)
 				require.ErrorIs(f, f.file.Sync(ctx), errcode.NoSpace)
 
@@ -178,7 +169,7 @@ func TestWriteReportsLostBatch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 				f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
-				f.setQuota(1)
+				f.loseQuota()
 				require.ErrorIs(f, f.volume.checkComplete(f.Context(), f.id), errcode.NoSpace)
 				f.setQuota(0)
 				require.ErrorIs(f, write(f.file, f.Context(), Origin{}, content.NewWrite([]byte("x"), 0)), errcode.NoSpace)
@@ -208,9 +199,10 @@ func TestConcurrentWriteDoesNotTakeAcceptedSpace(t *testing.T) {
 			result <- f.file.Buffer(f.Context(), Origin{}, content.NewAppend(make([]byte, 60*format.BlockSize)))
 		}()
 		time.Sleep(spaceWaitTimeout)
-		require.NoError(f, other.Apply(f.Context(), Origin{}, content.NewTruncate((limitBlocks-30)*format.BlockSize)))
+		require.ErrorIs(f, other.Apply(f.Context(), Origin{}, content.NewTruncate((limitBlocks-30)*format.BlockSize)), errcode.NoSpace)
 		f.volume.bufferedBlocks.Release(maxBufferedBlocks)
-		require.ErrorIs(f, <-result, errcode.NoSpace)
+		require.NoError(f, <-result)
+		f.requireCommitted(make([]byte, 60*format.BlockSize))
 		require.NoError(f, f.file.Sync(f.Context()))
 	})
 }

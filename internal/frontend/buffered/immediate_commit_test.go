@@ -23,8 +23,8 @@ func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 		require.NoError(f, f.file.Apply(ctx, Origin{}, content.NewAppend([]byte("synchronous"))))
 		time.Sleep(10 * time.Second)
 
-		f.cluster.Net.Isolate(localHost)
 		f.apply(content.NewAppend([]byte("another thread")))
+		f.cluster.Net.Isolate(localHost)
 		time.Sleep(20 * time.Second)
 		require.NoError(f, clienttest.WaitForLock(f.Context(), f.other, f.id, exclusiveLock))
 		f.cluster.Net.Heal()

@@ -73,7 +73,7 @@ func TestNothingIsBufferedWhileSecondFileIsOpen(t *testing.T) {
 func TestReadLeavesFailureOfItsCommitToWriter(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
-		f.setQuota(1)
+		f.loseQuota()
 		f.requireWindow(nil, 0, 1)
 		require.ErrorIs(f, f.volume.checkComplete(f.Context(), f.id), errcode.NoSpace)
 		require.ErrorIs(f, f.file.Sync(f.Context()), errcode.NoSpace)

@@ -63,7 +63,7 @@ func newWriteBuffer(f *File) *writeBuffer {
 
 var (
 	errBatchFull  = errors.New("the batch has no room for the write")
-	errUnbuffered = errors.New("the free space is within its margin, or the group is closing")
+	errUnbuffered = errors.New("the free space is within its margin, the quota is not reserved, or the group is closing")
 )
 
 // Buffer is Apply, but returns before the commit if write-back may buffer change. It does not keep the change's data.
@@ -73,9 +73,12 @@ func (f *File) Buffer(ctx context.Context, origin Origin, change content.Change)
 		return f.Apply(ctx, origin, change)
 	}
 	space := f.countChange(ctx, change)
-	err := f.addToBatch(ctx, origin, change, space)
-	if err == nil {
-		return nil
+	err := errUnbuffered
+	if !f.volume.isSpaceLow() && f.volume.ClaimQuota(ctx, f.id, space.getQuotaBlocks()) {
+		if err = f.addToBatch(ctx, origin, change, space); err == nil {
+			return nil
+		}
+		f.volume.FinishQuotaClaim(f.id, space.getQuotaBlocks())
 	}
 	defer f.volume.finishSpace(space)
 	if errors.Is(err, errUnbuffered) {
@@ -153,7 +156,7 @@ func (f *File) startCommit(ctx context.Context) error {
 	go func() {
 		defer close(ended)
 		defer f.buffer.commitSlot.Release(1)
-		defer v.releaseBatch(pending)
+		defer v.releaseBatch(f.id, pending)
 		if err := f.RequireHistory(Origin{lock.IncludeEveryLock, pending.clearsSetID}).CommitBuffered(v.lifetime, f.id, pending.batch); err != nil {
 			f.recordFailure(err)
 		}
@@ -163,11 +166,12 @@ func (f *File) startCommit(ctx context.Context) error {
 }
 
 // releaseBatch follows the commit or the loss of a batch.
-func (v *Volume) releaseBatch(finished pendingWrites) {
+func (v *Volume) releaseBatch(id format.FileID, finished pendingWrites) {
 	for _, release := range finished.releases {
 		release()
 	}
 	v.finishSpace(finished.space)
+	v.FinishQuotaClaim(id, finished.space.getQuotaBlocks())
 	v.bufferedBlocks.Release(int64(finished.space.blockCount))
 }
 

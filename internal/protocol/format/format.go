@@ -39,6 +39,8 @@ const (
 	MaxWriteSize = 2 << 30
 	// MaxRelayBlocks is the most blocks that travel with one request to a metadata server.
 	MaxRelayBlocks = 64
+	// MaxReservedQuotaBlocks is the most that a session can reserve of a volume's quota in one shard.
+	MaxReservedQuotaBlocks = 256 << 20 / BlockSize
 	// MaxSlots is the number of operations that a session can have in flight.
 	MaxSlots = 1024
 	// IDSize is the size of a FileID or WriteID.

@@ -969,9 +969,11 @@ type CommitRequest struct {
 	AllowTrashed bool `protobuf:"varint,88,opt,name=allow_trashed,json=allowTrashed,proto3" json:"allow_trashed,omitempty"`
 	// A PinRequest.trash_version of this file and session. Its pin moves to the generation that the commit overwrites, so that it
 	// includes the commits of others since. It needs feature level 4.
-	TrashVersion  []byte `protobuf:"bytes,190,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrashVersion []byte `protobuf:"bytes,190,opt,name=trash_version,json=trashVersion,proto3" json:"trash_version,omitempty"`
+	// The file's growth is taken from the session's ReserveQuotaRequest, as far as that has blocks. It needs feature level 4.
+	UseQuotaReservation bool `protobuf:"varint,205,opt,name=use_quota_reservation,json=useQuotaReservation,proto3" json:"use_quota_reservation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1198,6 +1200,13 @@ func (x *CommitRequest) GetTrashVersion() []byte {
 		return x.TrashVersion
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetUseQuotaReservation() bool {
+	if x != nil {
+		return x.UseQuotaReservation
+	}
+	return false
 }
 
 // LockCheck names the copy of a file's lock table in which a writer has found no lock on its bytes.
@@ -2338,7 +2347,7 @@ const file_file_proto_rawDesc = "" +
 	"\fUnpinRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12 \n" +
-	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\x9e\t\n" +
+	"\x03pin\x18\x03 \x01(\v2\x0e.blindfs.PinIDR\x03pin\"\xd3\t\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x122\n" +
@@ -2371,7 +2380,8 @@ const file_file_proto_rawDesc = "" +
 	"\x11allow_own_changes\x18\x16 \x01(\bR\x0fallowOwnChanges\x12#\n" +
 	"\rrecord_writer\x18\x17 \x01(\bR\frecordWriter\x12#\n" +
 	"\rallow_trashed\x18X \x01(\bR\fallowTrashed\x12$\n" +
-	"\rtrash_version\x18\xbe\x01 \x01(\fR\ftrashVersion\"g\n" +
+	"\rtrash_version\x18\xbe\x01 \x01(\fR\ftrashVersion\x123\n" +
+	"\x15use_quota_reservation\x18\xcd\x01 \x01(\bR\x13useQuotaReservation\"g\n" +
 	"\tLockCheck\x12)\n" +
 	"\x10observed_version\x18\x01 \x01(\x04R\x0fobservedVersion\x12/\n" +
 	"\x13includes_tombstones\x18\x02 \x01(\bR\x12includesTombstones\"#\n" +

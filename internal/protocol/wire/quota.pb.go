@@ -420,11 +420,144 @@ func (x *QuotaFence) GetMinVersion() uint64 {
 	return 0
 }
 
+// ReserveQuotaRequest sets the blocks that the operation's session reserves of a volume's quota in one shard, unless a later
+// operation has set them. They count as usage until a commit takes them or the session ends. It needs feature level 4.
+type ReserveQuotaRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Shard     uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Operation *OperationID           `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	// At most format.MaxReservedQuotaBlocks. 0 releases the reservation.
+	BlockCount    uint64 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveQuotaRequest) Reset() {
+	*x = ReserveQuotaRequest{}
+	mi := &file_quota_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveQuotaRequest) ProtoMessage() {}
+
+func (x *ReserveQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveQuotaRequest.ProtoReflect.Descriptor instead.
+func (*ReserveQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReserveQuotaRequest) GetVolume() uint64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ReserveQuotaRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReserveQuotaRequest) GetOperation() *OperationID {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *ReserveQuotaRequest) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+// ReserveQuotaCommand is a shard's command.
+type ReserveQuotaCommand struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *ReserveQuotaRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// As in LimitedCommitCommand. Without share_version there is no limit.
+	ShardLimitBlocks uint64  `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
+	ShareVersion     *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReserveQuotaCommand) Reset() {
+	*x = ReserveQuotaCommand{}
+	mi := &file_quota_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveQuotaCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveQuotaCommand) ProtoMessage() {}
+
+func (x *ReserveQuotaCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_quota_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveQuotaCommand.ProtoReflect.Descriptor instead.
+func (*ReserveQuotaCommand) Descriptor() ([]byte, []int) {
+	return file_quota_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReserveQuotaCommand) GetRequest() *ReserveQuotaRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ReserveQuotaCommand) GetShardLimitBlocks() uint64 {
+	if x != nil {
+		return x.ShardLimitBlocks
+	}
+	return 0
+}
+
+func (x *ReserveQuotaCommand) GetShareVersion() uint64 {
+	if x != nil && x.ShareVersion != nil {
+		return *x.ShareVersion
+	}
+	return 0
+}
+
 var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\ablindfs\x1a\n" +
+	"\vquota.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
 	"file.proto\"c\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12!\n" +
@@ -458,7 +591,18 @@ const file_quota_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
-	"minVersionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"minVersion\"\x98\x01\n" +
+	"\x13ReserveQuotaRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x122\n" +
+	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1f\n" +
+	"\vblock_count\x18\x04 \x01(\x04R\n" +
+	"blockCount\"\xb7\x01\n" +
+	"\x13ReserveQuotaCommand\x126\n" +
+	"\arequest\x18\x01 \x01(\v2\x1c.blindfs.ReserveQuotaRequestR\arequest\x12,\n" +
+	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocks\x12(\n" +
+	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01B\x10\n" +
+	"\x0e_share_versionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quota_proto_rawDescOnce sync.Once
@@ -472,7 +616,7 @@ func file_quota_proto_rawDescGZIP() []byte {
 	return file_quota_proto_rawDescData
 }
 
-var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quota_proto_goTypes = []any{
 	(*Quota)(nil),                // 0: blindfs.Quota
 	(*LimitedCommitCommand)(nil), // 1: blindfs.LimitedCommitCommand
@@ -480,16 +624,21 @@ var file_quota_proto_goTypes = []any{
 	(*QuotaSharesChange)(nil),    // 3: blindfs.QuotaSharesChange
 	(*QuotaShareRequest)(nil),    // 4: blindfs.QuotaShareRequest
 	(*QuotaFence)(nil),           // 5: blindfs.QuotaFence
-	(*CommitRequest)(nil),        // 6: blindfs.CommitRequest
+	(*ReserveQuotaRequest)(nil),  // 6: blindfs.ReserveQuotaRequest
+	(*ReserveQuotaCommand)(nil),  // 7: blindfs.ReserveQuotaCommand
+	(*CommitRequest)(nil),        // 8: blindfs.CommitRequest
+	(*OperationID)(nil),          // 9: blindfs.OperationID
 }
 var file_quota_proto_depIdxs = []int32{
-	6, // 0: blindfs.LimitedCommitCommand.commit:type_name -> blindfs.CommitRequest
+	8, // 0: blindfs.LimitedCommitCommand.commit:type_name -> blindfs.CommitRequest
 	2, // 1: blindfs.QuotaSharesChange.shares:type_name -> blindfs.QuotaShares
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 2: blindfs.ReserveQuotaRequest.operation:type_name -> blindfs.OperationID
+	6, // 3: blindfs.ReserveQuotaCommand.request:type_name -> blindfs.ReserveQuotaRequest
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quota_proto_init() }
@@ -497,15 +646,17 @@ func file_quota_proto_init() {
 	if File_quota_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	file_file_proto_init()
 	file_quota_proto_msgTypes[1].OneofWrappers = []any{}
+	file_quota_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quota_proto_rawDesc), len(file_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

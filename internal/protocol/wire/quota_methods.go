@@ -8,6 +8,9 @@ var (
 	GetQuota = rpc.NewMethod[Quota, Quota](183, "GetQuota", rpc.RoleMeta, rpc.RoleClient)
 )
 
+// ReserveQuota is served by the shard that it names.
+var ReserveQuota = rpc.NewMethod[ReserveQuotaRequest, Empty](295, "ReserveQuota", rpc.RoleMeta, rpc.RoleClient)
+
 // Methods by which metadata servers divide a quota. The cluster group serves the first. A shard answers the second
 // with the volume's usage.
 var (

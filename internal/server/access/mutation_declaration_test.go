@@ -18,7 +18,7 @@ func TestEveryChangingMethodIsDeclaredAsMutation(t *testing.T) {
 		// The client settles these by their operation ID or version.
 		[]string{"Commit", "Submit", "Abort", "ChangeNamespace", "UpdateLocks"},
 		// Their effect ends with the session.
-		[]string{"OpenSession", "RenewSession", "CloseSession", "Pin", "Unpin", "UpdateLease", "UpdateHolds", "ReserveInode", "AcquireReadLeases", "RenewReadLeases"},
+		[]string{"OpenSession", "RenewSession", "CloseSession", "Pin", "Unpin", "UpdateLease", "UpdateHolds", "ReserveInode", "ReserveQuota", "AcquireReadLeases", "RenewReadLeases"},
 		// Their effect is invisible until a later mutation or operation.
 		[]string{"Put", "StageGrants", "RestoreEntries", "RestoreWindow", "ImportRecords", "ImportWindow"},
 		// They change nothing that a client reads.

@@ -299,6 +299,12 @@ func listRules() []rule {
 		newRule(wire.ReserveInode, func(r *wire.ReserveInodeRequest) Requirement {
 			return RequireRole(writer, r.Volume).WithSession(r.Session)
 		}),
+		newRule(wire.ReserveQuota, func(r *wire.ReserveQuotaRequest) Requirement {
+			if r.BlockCount == 0 {
+				return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).markRelease()
+			}
+			return RequireRole(writer, r.Volume).WithSession(r.Operation.GetSession())
+		}),
 		newRule(wire.Put, getPutRequirement),
 		newRule(wire.Commit, getCommitRequirement),
 		newRule(wire.Submit, func(r *wire.SubmitRequest) Requirement {

@@ -231,6 +231,12 @@ func listProbes(volume uint64) []probe {
 		newSessionProbe(wire.Unpin, reader, func(id operation) *wire.UnpinRequest {
 			return &wire.UnpinRequest{Volume: volume, Pin: &wire.PinID{Session: id.Session}}
 		}),
+		newSessionProbe(wire.ReserveQuota, writer, func(id operation) *wire.ReserveQuotaRequest {
+			return &wire.ReserveQuotaRequest{Volume: volume, Operation: id, BlockCount: 1}
+		}),
+		newSessionProbe(wire.ReserveQuota, reader, func(id operation) *wire.ReserveQuotaRequest {
+			return &wire.ReserveQuotaRequest{Volume: volume, Operation: id}
+		}),
 		newLockReleaseProbe(reader, volume, false),
 		newLockReleaseProbe(writer, volume, true),
 		newSessionProbe(wire.UpdateLocks, reader, func(id operation) *wire.UpdateLocksRequest {

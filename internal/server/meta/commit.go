@@ -55,8 +55,8 @@ func (s *Server) handleCommit(call rpc.Call[wire.CommitResponse], request *wire.
 		// The client has seen the level before this server's replica has, and sends the request again.
 		err = errcode.New(errcode.Unavailable, "allow_own_changes, allow_trashed, attribute_version and lock_check need feature level %d", format.FeatureLevel3)
 	}
-	if err == nil && len(request.TrashVersion) > 0 && !s.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
-		err = errcode.New(errcode.Unavailable, "trash_version needs feature level %d", format.FeatureLevel4)
+	if err == nil && (len(request.TrashVersion) > 0 || request.UseQuotaReservation) && !s.features.HasLevelWithoutWaiting(format.FeatureLevel4) {
+		err = errcode.New(errcode.Unavailable, "trash_version and use_quota_reservation need feature level %d", format.FeatureLevel4)
 	}
 	if err == nil && !request.UseReserve {
 		err = s.getFileShard(key.File).group.CheckSpace()

@@ -44,6 +44,7 @@ func (s *Server) registerHandlers() {
 	wire.FenceCommits.Handle(s.rpcServer, s.handleFenceCommits)
 	wire.UntrashContents.Handle(s.rpcServer, s.handleUntrashContents)
 	wire.GetQuota.Handle(s.rpcServer, s.handleGetQuota)
+	wire.ReserveQuota.Handle(s.rpcServer, s.handleReserveQuota)
 	wire.RaiseQuotaShare.Handle(s.rpcServer, s.handleRaiseQuotaShare)
 	wire.FenceQuotaShare.Handle(s.rpcServer, s.handleFenceQuotaShare)
 	wire.SyncMetaCredentials.Handle(s.rpcServer, s.config.Credentials.HandleSync)

@@ -39,6 +39,7 @@ const (
 
 	kindFenceCommits commandKind = 0x20 // wire.CommitFence
 
+	kindReserveQuota      commandKind = 0x25 // wire.ReserveQuotaCommand
 	kindLimitedCommit     commandKind = 0x30 // wire.LimitedCommitCommand
 	kindRestoreWindow     commandKind = 0x31 // wire.RestoreWindowRequest
 	kindRestoreEntries    commandKind = 0x32 // wire.RestoreEntriesRequest
@@ -171,6 +172,8 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyMessage(payload, batch.AnnounceMode)
 	case kindFenceCommits:
 		return applyMessage(payload, batch.FenceCommits)
+	case kindReserveQuota:
+		return applyMessage(payload, batch.ReserveQuota)
 	case kindMarkTrash:
 		return applyMessage(payload, batch.MarkTrash)
 	case kindRecordFileAudit:

@@ -25,3 +25,16 @@ func (s *Server) handleGetQuota(ctx context.Context, _ rpc.Peer, request *wire.Q
 		return nil
 	})
 }
+
+func (s *Server) handleReserveQuota(ctx context.Context, _ rpc.Peer, request *wire.ReserveQuotaRequest) (*wire.Empty, error) {
+	target, err := s.parseShard(ctx, request.Shard)
+	if err == nil {
+		err = s.features.RequireLevel(ctx, format.FeatureLevel4)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, s.proposeWithinShare(ctx, target, request.Volume, kindReserveQuota, func(share uint64, version *uint64) rpc.Message {
+		return &wire.ReserveQuotaCommand{Request: request, ShardLimitBlocks: share, ShareVersion: version}
+	})
+}

@@ -43,6 +43,33 @@ func (s *Server) requestShare(request *wire.QuotaShareRequest) (*wire.QuotaShare
 	return shares, err
 }
 
+// proposeWithinShare proposes the result of newCommand, and repeats that with a larger share after a content.ShareError.
+// version is nil if the volume has no quota.
+func (s *Server) proposeWithinShare(ctx context.Context, target *shard, volume uint64, kind commandKind, newCommand func(share uint64, version *uint64) rpc.Message) error {
+	shares, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) *wire.QuotaShares {
+		if cluster.GetQuota(reader, volume) == 0 {
+			return nil
+		}
+		return cluster.GetQuotaShares(reader, volume)
+	})
+	for requestCount := 0; err == nil; requestCount++ {
+		var version *uint64
+		if shares != nil {
+			version = &shares.Version
+		}
+		_, err = proposeCommand[wire.Empty](ctx, target, kind, newCommand(shares.GetShare(target.Index), version))
+		refusal, needsShare := errors.AsType[*content.ShareError](err)
+		if !needsShare {
+			break
+		}
+		if requestCount == maxShareRequests {
+			return errcode.New(errcode.Overloaded, "other requests have used %d quota shares of shard %d", maxShareRequests, target.Index)
+		}
+		shares, err = s.requestShare(refusal.Request)
+	}
+	return err
+}
+
 func (s *Server) handleRaiseQuotaShare(ctx context.Context, caller rpc.Peer, request *wire.QuotaShareRequest) (*wire.QuotaShares, error) {
 	if err := s.router.CheckCaller(caller); err != nil {
 		return nil, err

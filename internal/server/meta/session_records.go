@@ -57,7 +57,7 @@ func (s *Server) handleFindSessionRecords(ctx context.Context, caller rpc.Peer, 
 	return serveRead(ctx, target, query, func(reader kv.Reader, query *wire.SessionRecordQuery) (*wire.SessionRecordQuery, error) {
 		found := &wire.SessionRecordQuery{}
 		for _, id := range query.Sessions {
-			for _, getPrefix := range []prefixEncoder{lock.GetSessionPrefix, content.GetPinPrefix, namespace.GetHoldPrefix} {
+			for _, getPrefix := range []prefixEncoder{lock.GetSessionPrefix, content.GetPinPrefix, namespace.GetHoldPrefix, content.MakeQuotaReservationKey} {
 				for _, volume := range listRecordVolumes(reader, getPrefix, id, query.Volume, cmp.Or(query.Volume, math.MaxUint64)) {
 					found.Sessions, found.Volumes = append(found.Sessions, id), append(found.Volumes, volume)
 				}

@@ -2,14 +2,9 @@ package meta
 
 import (
 	"context"
-	"errors"
 
-	"github.com/blindfs/blindfs/internal/protocol/errcode"
-	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
 
@@ -22,29 +17,9 @@ func (s *Server) handleUntrashContents(ctx context.Context, caller rpc.Peer, mar
 	if err != nil {
 		return nil, err
 	}
-	target, volume := s.getFileShard(keys[0].File), uint64(keys[0].Volume)
-	shares, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) *wire.QuotaShares {
-		if cluster.GetQuota(reader, volume) == 0 {
-			return nil
-		}
-		return cluster.GetQuotaShares(reader, volume)
+	return &wire.Empty{}, s.proposeWithinShare(ctx, s.getFileShard(keys[0].File), uint64(keys[0].Volume), kindMarkTrash, func(share uint64, version *uint64) rpc.Message {
+		return &wire.MarkTrashCommand{Mark: mark, ShardLimitBlocks: share, ShareVersion: version}
 	})
-	for requestCount := 0; err == nil; requestCount++ {
-		command := &wire.MarkTrashCommand{Mark: mark}
-		if shares != nil {
-			command.ShardLimitBlocks, command.ShareVersion = shares.GetShare(target.Index), &shares.Version
-		}
-		_, err = proposeCommand[wire.Empty](ctx, target, kindMarkTrash, command)
-		refusal, needsShare := errors.AsType[*content.ShareError](err)
-		if !needsShare {
-			break
-		}
-		if requestCount == maxShareRequests {
-			return nil, errcode.New(errcode.Overloaded, "other requests have used %d quota shares of shard %d", maxShareRequests, target.Index)
-		}
-		shares, err = s.requestShare(refusal.Request)
-	}
-	return &wire.Empty{}, err
 }
 
 // countTrashBlocks leaves out the shards that do not answer.

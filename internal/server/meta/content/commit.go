@@ -62,7 +62,8 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	if err := e.checkWriteIDsUnused(request); err != nil {
 		return nil, err
 	}
-	if err := e.checkQuota(request.Edge); err != nil {
+	reservedGrowth, unreservedGrowth := e.splitGrowth(request)
+	if err := e.checkQuota(unreservedGrowth); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(e.checkTruncation(request.Edge), e.checkHole(request)); err != nil {
@@ -79,6 +80,7 @@ func (b *Batch) Commit(request *wire.CommitRequest) (*wire.CommitResponse, error
 	e.skipLostGenerations()
 	e.startRetainedIndex(request)
 	e.applyCommit(request)
+	b.consumeQuotaReservation(request.Operation.Session, key.Volume, reservedGrowth)
 	session.Record(b.tx, request.Operation, request.SealedResult)
 	for _, combined := range request.Combined {
 		session.Record(b.tx, combined.Operation, combined.SealedResult)

@@ -68,7 +68,7 @@ func ListCreations(reader kv.Reader, sessionID uint64, after FileKey, limit int)
 	return scanFileKeys(reader, makeIntegerKey(prefixCreation, sessionID), after, limit)
 }
 
-// CleanSession applies one step of removing an expired session's pins, creations and slots.
+// CleanSession applies one step of removing an expired session's pins, creations, quota reservations and slots.
 func (b *Batch) CleanSession(command *wire.CleanSessionCommand) error {
 	if !session.IsExpired(b.tx, command.Session) {
 		return newInvalidError("session %d has not expired", command.Session)
@@ -92,6 +92,7 @@ func (b *Batch) CleanSession(command *wire.CleanSessionCommand) error {
 		}
 	}
 	if command.Last {
+		b.dropQuotaReservations(command.Session)
 		session.Forget(b.tx, command.Session)
 	}
 	return nil

@@ -43,6 +43,7 @@
 //	0x1d                               present once commits write stripe records
 //	0x1e file block                    two bytes of the write ID of each retained extent of that page
 //	0x1f file write_id block died      a retained extent again, so that a commit finds it by its write ID
-//	0x30 volume                        the sum of the files' block counts
+//	0x30 volume                        the sum of the files' block counts and of the reservations
+//	0x32 session volume                the blocks that the session has reserved of the quota, and the sequence of that operation
 //	0x3d volume                        the number of blocks that are retained for snapshots
 package content

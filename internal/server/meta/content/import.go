@@ -185,7 +185,7 @@ func subtractExtents(whole extent, others []extent) (parts []extent) {
 func (e *editor) importState(state *wire.FileState, generation, generationBase uint64) {
 	record := e.record
 	if record.IsTrashed {
-		e.changeUsage(0, record.State.BlockCount)
+		e.batch.changeUsage(e.key.Volume, 0, record.State.BlockCount)
 	}
 	record.IsTrashed, record.Deleted, record.Incomplete = false, false, false
 	record.SkippedGenerations, record.ModeVersion, record.GenerationBase = nil, 0, generationBase

@@ -31,14 +31,14 @@ func (b *Batch) MarkTrash(command *wire.MarkTrashCommand) error {
 	switch blockCount := record.State.BlockCount; {
 	case mark.IsTrashed == record.IsTrashed:
 	case mark.IsTrashed:
-		e.changeUsage(blockCount, 0)
+		b.changeUsage(e.key.Volume, blockCount, 0)
 	default:
 		if command.ShareVersion != nil {
-			if err := e.checkShare(blockCount, command.ShardLimitBlocks, *command.ShareVersion); err != nil {
+			if err := b.checkShare(e.key.Volume, blockCount, command.ShardLimitBlocks, *command.ShareVersion); err != nil {
 				return err
 			}
 		}
-		e.changeUsage(0, blockCount)
+		b.changeUsage(e.key.Volume, 0, blockCount)
 	}
 	record.IsTrashed, record.TrashVersion = mark.IsTrashed, mark.Version
 	e.save()

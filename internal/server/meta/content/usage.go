@@ -23,7 +23,7 @@ func loadUsage(reader kv.Reader, volume format.VolumeID) usage {
 	return usage{}
 }
 
-// GetUsedBlocks returns the sum of the block counts of a volume's files in a shard, or the largest
+// GetUsedBlocks returns the sum of the block counts of a volume's files in a shard and of its reservations there, or the largest
 // uint64 if it is larger.
 func GetUsedBlocks(reader kv.Reader, volume format.VolumeID) uint64 {
 	if used := loadUsage(reader, volume); used.high == 0 {
@@ -35,20 +35,20 @@ func GetUsedBlocks(reader kv.Reader, volume format.VolumeID) uint64 {
 // recordResize must precede every change of the file's block count. A deleted file has 0.
 func (e *editor) recordResize(blockCount uint64) {
 	if previous := e.record.State.GetBlockCount(); blockCount != previous && !e.record.IsTrashed {
-		e.changeUsage(previous, blockCount)
+		e.batch.changeUsage(e.key.Volume, previous, blockCount)
 	}
 }
 
-// changeUsage replaces previous with blockCount in the usage of the file's volume.
-func (e *editor) changeUsage(previous, blockCount uint64) {
-	used, key := loadUsage(e.reader, e.key.Volume), makeIntegerKey(prefixUsage, uint64(e.key.Volume))
+// changeUsage replaces previous with blockCount in the usage of volume.
+func (b *Batch) changeUsage(volume format.VolumeID, previous, blockCount uint64) {
+	used, key := loadUsage(b.tx, volume), makeIntegerKey(prefixUsage, uint64(volume))
 	sum, carry := bits.Add64(used.low, blockCount, 0)
 	low, borrow := bits.Sub64(sum, previous, 0)
 	if used = (usage{used.high + carry - borrow, low}); used == (usage{}) {
-		e.batch.tx.Delete(key)
+		b.tx.Delete(key)
 		return
 	}
-	e.batch.tx.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), used.high), used.low))
+	b.tx.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), used.high), used.low))
 }
 
 // ShareError refuses a commit that needs a larger or newer share of its volume's quota.
@@ -69,22 +69,22 @@ func (b *Batch) CommitWithinLimit(command *wire.LimitedCommitCommand) (*wire.Com
 	return b.Commit(command.Commit)
 }
 
-func (e *editor) checkQuota(edge *wire.EdgeChange) error {
-	command, current := e.batch.limited, e.record.State.BlockCount
-	if command == nil || edge.GetBlockCount() <= current {
+func (e *editor) checkQuota(growth uint64) error {
+	command := e.batch.limited
+	if command == nil || growth == 0 {
 		return nil
 	}
-	growth, limit := edge.BlockCount-current, command.ShardLimitBlocks
+	limit := command.ShardLimitBlocks
 	if command.ShareVersion == nil {
 		return CheckGrowth(growth, limit-min(limit, GetUsedBlocks(e.reader, e.key.Volume)))
 	}
-	return e.checkShare(growth, limit, *command.ShareVersion)
+	return e.batch.checkShare(e.key.Volume, growth, limit, *command.ShareVersion)
 }
 
-func (e *editor) checkShare(growth, share, shareVersion uint64) error {
-	used := GetUsedBlocks(e.reader, e.key.Volume)
-	if minVersion := getMinShareVersion(e.reader, uint64(e.key.Volume)); growth > share-min(share, used) || shareVersion < minVersion {
-		return &ShareError{&wire.QuotaShareRequest{Volume: uint64(e.key.Volume), Shard: e.batch.shard.Index, UsedBlocks: used, GrowthBlocks: growth, MinVersion: minVersion}}
+func (b *Batch) checkShare(volume format.VolumeID, growth, share, shareVersion uint64) error {
+	used := GetUsedBlocks(b.tx, volume)
+	if minVersion := getMinShareVersion(b.tx, uint64(volume)); growth > share-min(share, used) || shareVersion < minVersion {
+		return &ShareError{&wire.QuotaShareRequest{Volume: uint64(volume), Shard: b.shard.Index, UsedBlocks: used, GrowthBlocks: growth, MinVersion: minVersion}}
 	}
 	return nil
 }

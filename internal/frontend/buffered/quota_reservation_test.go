@@ -1,0 +1,172 @@
+package buffered
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/base/timing"
+	"github.com/blindfs/blindfs/internal/client/content"
+	"github.com/blindfs/blindfs/internal/client/namespace"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// largeQuotaBlocks leaves room for reservations beyond the margin.
+const largeQuotaBlocks = 2 * marginBlocks
+
+// runWhileSessionEnds calls change while f.volume is cut off, after its session and reservations have ended.
+func (f *fixture) runWhileSessionEnds(change func()) {
+	f.cluster.Net.Isolate(localHost)
+	time.Sleep(timing.SessionTimeout + 5*time.Second)
+	change()
+	f.cluster.Net.Heal()
+}
+
+// loseQuota makes the commit of the buffered growth fail with NoSpace.
+func (f *fixture) loseQuota() { f.runWhileSessionEnds(func() { f.setQuota(1) }) }
+
+func (f *fixture) getFreeQuotaBlocks() int64 {
+	freeBlocks, err := f.other.GetFreeQuotaBlocks(f.Context())
+	require.NoError(f, err)
+	return int64(freeBlocks)
+}
+
+// fillQuota makes the other client take every free block.
+func (f *fixture) fillQuota() {
+	info, err := f.other.Create(f.Context(), format.RootID, "filler", namespace.NewInode{})
+	require.NoError(f, err)
+	size := f.getFreeQuotaBlocks() * format.BlockSize
+	require.ErrorIs(f, f.other.Truncate(f.Context(), info.ID, size+format.BlockSize), errcode.NoSpace)
+	require.NoError(f, f.other.Truncate(f.Context(), info.ID, size))
+}
+
+func TestBufferedWritesOutlastEndOfFreeQuota(t *testing.T) {
+	for name, test := range map[string]struct {
+		quotaBlocks uint64
+		exhaust     func(*fixture)
+	}{
+		"new quota":     {0, func(f *fixture) { f.setQuota(1) }},
+		"lowered quota": {largeQuotaBlocks, func(f *fixture) { f.setQuota(1) }},
+		"other client":  {largeQuotaBlocks, (*fixture).fillQuota},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				f.setQuota(test.quotaBlocks)
+				// The files share shards, and their holes need several requests.
+				const fileCount, offset = 12, 3 << 20
+				files := make([]*File, fileCount)
+				for index := range files {
+					info, err := f.other.Create(f.Context(), format.RootID, strconv.Itoa(index), namespace.NewInode{})
+					require.NoError(f, err)
+					files[index] = f.volume.OpenFile(info.ID, true)
+					require.NoError(f, files[index].Buffer(f.Context(), Origin{}, content.NewWrite([]byte("x"), offset)))
+				}
+				data := f.drawBytes(60 * format.BlockSize)
+				f.apply(content.NewAppend(data))
+				test.exhaust(f)
+				f.requireCommitted(nil)
+				require.NoError(f, f.file.Sync(f.Context()))
+				f.requireCommitted(data)
+				for _, file := range files {
+					require.NoError(f, file.Close())
+					info, err := f.other.StatContent(f.Context(), file.id)
+					require.NoError(f, err)
+					require.EqualValues(f, offset+1, info.Size)
+				}
+			})
+		})
+	}
+}
+
+func TestBufferedWriteOutlastsQuotaAfterEndOfSession(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
+		f.loseQuota()
+		err := f.file.Sync(f.Context())
+		knownbug.ExpectFailure(f, "fuse6", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// The other client's appends make the commit conflict, and that client is then the file's combiner.
+func TestBufferedAppendToSharedFileUsesReservation(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		f.apply(content.NewAppend(f.drawBytes(2 * format.BlockSize)))
+		f.setQuota(1)
+		const writerCount, writeCount = 4, 50
+		results := make(chan error, writerCount)
+		for range writerCount {
+			go func() {
+				var err error
+				for range writeCount {
+					err = errors.Join(err, f.other.WriteAt(f.Context(), f.id, []byte("x"), 0))
+				}
+				results <- err
+			}()
+		}
+		require.NoError(f, <-results)
+		require.NoError(f, f.file.Sync(f.Context()))
+		for range writerCount - 1 {
+			require.NoError(f, <-results)
+		}
+		require.EqualValues(f, 2*format.BlockSize+1, f.statCommitted().Size)
+	})
+}
+
+func TestReservationIsReleased(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"idle":          func(*fixture) { time.Sleep(maxBatchAge) },
+		"ended session": func(f *fixture) { f.cluster.Net.Isolate(localHost); time.Sleep(2 * timing.SessionTimeout) },
+		"low space": func(f *fixture) {
+			f.volume.CountExtension(f.Context(), 0, largeQuotaBlocks*format.BlockSize)()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+				defer f.cluster.Net.Heal()
+				f.setQuota(largeQuotaBlocks)
+				expectedBlocks := f.getFreeQuotaBlocks() - 60
+				f.apply(content.NewAppend(f.drawBytes(60 * format.BlockSize)))
+				require.NoError(f, f.file.Sync(f.Context()))
+				require.Less(f, f.getFreeQuotaBlocks(), expectedBlocks)
+				release(f)
+				require.Equal(f, expectedBlocks, f.getFreeQuotaBlocks())
+			})
+		})
+	}
+}
+
+func TestNewSessionReservesAgain(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		// This claim keeps the reservation from becoming idle.
+		require.True(f, f.volume.ClaimQuota(f.Context(), f.id, 1))
+		defer f.volume.FinishQuotaClaim(f.id, 1)
+		f.runWhileSessionEnds(func() {})
+		data := f.drawBytes(60 * format.BlockSize)
+		f.apply(content.NewAppend(data))
+		f.setQuota(1)
+		f.requireCommitted(nil)
+		require.NoError(f, f.file.Sync(f.Context()))
+		f.requireCommitted(data)
+	})
+}
+
+func TestWriteWithoutReservationIsNotBuffered(t *testing.T) {
+	t.Run("earlier release", func(t *testing.T) {
+		runFixture(t, simcluster.Options{FeatureLevel: format.FeatureLevel3}, true, func(f *fixture) {
+			f.apply(content.NewAppend([]byte("x")))
+			f.requireCommitted([]byte("x"))
+		})
+	})
+	t.Run("large hole", func(t *testing.T) {
+		runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+			f.apply(content.NewWrite([]byte("x"), 1<<50))
+			require.EqualValues(f, 1<<50+1, f.statCommitted().Size)
+		})
+	})
+}
