@@ -3,10 +3,12 @@ package buffered
 import (
 	"errors"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -15,6 +17,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // largeQuotaBlocks leaves room for reservations beyond the margin.
@@ -93,28 +96,28 @@ func TestBufferedWriteOutlastsQuotaAfterEndOfSession(t *testing.T) {
 	})
 }
 
-// The other client's appends make the commit conflict, and that client is then the file's combiner.
+// The other clients' writes give the file a combiner, which has no reservation.
 func TestBufferedAppendToSharedFileUsesReservation(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
-		f.apply(content.NewAppend(f.drawBytes(2 * format.BlockSize)))
-		f.setQuota(1)
-		const writerCount, writeCount = 4, 50
-		results := make(chan error, writerCount)
-		for range writerCount {
-			go func() {
-				var err error
-				for range writeCount {
-					err = errors.Join(err, f.other.WriteAt(f.Context(), f.id, []byte("x"), 0))
+		f.cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
+		require.NoError(f, f.other.WriteAt(f.Context(), f.id, []byte("x"), 0))
+		var writers errgroup.Group
+		var isStopped atomic.Bool
+		for index := range 4 {
+			writer := f.cluster.OpenVolume(strconv.Itoa(index))
+			writers.Go(func() (err error) {
+				for err == nil && !isStopped.Load() {
+					err = writer.WriteAt(f.Context(), f.id, []byte("x"), 0)
 				}
-				results <- err
-			}()
+				return err
+			})
 		}
-		require.NoError(f, <-results)
-		require.NoError(f, f.file.Sync(f.Context()))
-		for range writerCount - 1 {
-			require.NoError(f, <-results)
-		}
-		require.EqualValues(f, 2*format.BlockSize+1, f.statCommitted().Size)
+		f.apply(content.NewAppend(f.drawBytes(format.BlockSize)))
+		f.setQuota(1)
+		err := f.file.Sync(f.Context())
+		isStopped.Store(true)
+		require.NoError(f, errors.Join(err, writers.Wait()))
+		require.EqualValues(f, format.BlockSize+1, f.statCommitted().Size)
 	})
 }
 

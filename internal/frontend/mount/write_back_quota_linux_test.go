@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
@@ -38,11 +39,31 @@ func TestCallPastQuotaKeepsBufferedWrites(t *testing.T) {
 	}
 }
 
+func setQuota(t *testing.T, cluster *devcluster.Cluster, limit string) {
+	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", "default", "--limit", limit, "--config", cluster.ConfigPath()).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// The test is not parallel, because the child processes of other tests would close its descriptor, which commits the write.
+// Its own child process precedes the open.
+func TestBufferedWriteOutlastsQuotaUsedByOtherMount(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const quotaSize, size = 4 << 30, 2 << 20
+	cluster := startCluster(t)
+	setQuota(t, cluster, "4GiB")
+	f := &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path, rootB: startMount(t, cluster).path}
+	file, other := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE), f.openFile(f.onB("other"), os.O_WRONLY|os.O_CREATE)
+	f.writeString(file, repeatByte('a', size))
+	require.ErrorIs(t, other.Truncate(quotaSize-size/2), syscall.ENOSPC)
+	require.NoError(t, other.Truncate(quotaSize-4*size))
+	require.NoError(t, file.Close())
+	require.True(t, repeatByte('a', size) == readFile(t, f.onB("file")))
+}
+
 // newQuotaFixture has a quota of 8 MiB, and write-back on mount A.
 func newQuotaFixture(t *testing.T) *fixture {
 	cluster := startCluster(t)
-	output, err := exec.Command(devclustertest.GetExecutable(t), "quota", "default", "--limit", "8MiB", "--config", cluster.ConfigPath()).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	setQuota(t, cluster, "8MiB")
 	return &fixture{T: t, cluster: cluster, rootA: startMount(t, cluster, "--write-back").path, rootB: startMount(t, cluster).path}
 }
 
