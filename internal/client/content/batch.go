@@ -102,7 +102,7 @@ func (s *Store) commitBatch(ctx context.Context, id format.FileID, batch Batch, 
 		mutations[index] = change.mutation
 	}
 	t := s.newTransaction(id, mutations...)
-	t.condition, t.isCombiningDisabled = condition, condition.plaintextGeneration != 0 || s.checks.isBuffered // A combiner would use neither the condition nor the reservation.
+	t.condition, t.isCombiningDisabled = condition, condition.plaintextGeneration != 0 // A combiner would not check it.
 	_, err := t.run(ctx)
 	return err
 }

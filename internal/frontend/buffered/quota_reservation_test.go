@@ -96,7 +96,7 @@ func TestBufferedWriteOutlastsQuotaAfterEndOfSession(t *testing.T) {
 	})
 }
 
-// The other clients' writes give the file a combiner, which has no reservation.
+// The other clients' writes give the file a combiner. That has no reservation, so its refusal must not be final.
 func TestBufferedAppendToSharedFileUsesReservation(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		f.cluster.Net.SetFaults(simnet.Faults{MinDelay: 5 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
