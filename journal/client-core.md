@@ -46,7 +46,7 @@ draft, so an append discloses nothing more.
 - Below feature level 3 each write fetches the mode, as before.
 
 Known from reading only: a `chmod` that is in flight while the cluster reaches level 3 is not announced to a handle that is opened at that moment. A `force-rejoin`
-can lose an announcement or reuse a version. Both end when the file is opened again.
+can lose an announcement or reuse a version. Both were [fixed later](bugs/setid1-write-keeps-set-id-bit.md).
 
 ## `bench`
 

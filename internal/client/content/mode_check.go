@@ -7,6 +7,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
@@ -33,16 +34,27 @@ func (s *Store) RequireMode(guard ModeGuard) *Store {
 
 // modeCheck is the state of one transaction. The zero value checks nothing.
 type modeCheck struct {
-	version           uint64
+	version uint64
+	// sessionID is the client's last session before the check.
+	sessionID         uint64
 	conflictCount     int
 	firstConflictTime time.Time
 }
 
 func (t *transaction) checkMode(ctx context.Context) (err error) {
 	if t.checks.modeGuard != nil {
+		t.mode.sessionID = t.file.Volume.Client.GetLastSessionID()
 		t.mode.version, err = t.checks.modeGuard.CheckMode(ctx, 0, 0)
 	}
 	return err
+}
+
+// checkModeAfterRecovery precedes an attempt, whose session can be the first that shows a recovery.
+func (t *transaction) checkModeAfterRecovery(ctx context.Context) error {
+	if !format.IsRecoveryBetween(t.mode.sessionID, t.operation.ID.Session) {
+		return nil
+	}
+	return t.checkMode(ctx)
 }
 
 // recheckMode checks the mode again if the shard has reported a later version.

@@ -163,6 +163,9 @@ func (t *transaction) apply(ctx context.Context) (sealedResult []byte, err error
 	if err := t.checkOwnCommits(); err != nil {
 		return nil, err
 	}
+	if err := t.checkModeAfterRecovery(ctx); err != nil {
+		return nil, err
+	}
 	var result outcome
 	mayPrecedeStores := t.mayPrecedeStores()
 	if !mayPrecedeStores {

@@ -46,15 +46,22 @@ func (t *Tree) ClearSetID(ctx context.Context, id format.FileID) (Info, error) {
 // SetIDGuard is the content.ModeGuard that clears a file's set-ID bits before each change of its contents, so that
 // no new contents run with the privileges of its owner or group.
 type SetIDGuard struct {
-	tree *Tree
-	id   format.FileID
-	// checkedVersion is an attribute version without set-ID bits that was read at feature level 3, or 0.
-	checkedVersion *atomic.Uint64
+	tree    *Tree
+	id      format.FileID
+	checked *CheckedMode
 }
+
+// CheckedMode is an attribute version without set-ID bits that was read at feature level 3. The zero value has none.
+type CheckedMode struct {
+	last atomic.Pointer[checkedVersion]
+}
+
+// checkedVersion is valid until a recovery follows sessionID, because that can lose an announcement or issue a version again.
+type checkedVersion struct{ version, sessionID uint64 }
 
 // NewSetIDGuard returns the guard of a file that the caller has just looked up.
 func (t *Tree) NewSetIDGuard(ctx context.Context, info Info) *SetIDGuard {
-	g := t.ShareSetIDGuard(info.ID, new(atomic.Uint64))
+	g := t.ShareSetIDGuard(info.ID, new(CheckedMode))
 	g.RecordMode(ctx, info)
 	return g
 }
@@ -62,19 +69,21 @@ func (t *Tree) NewSetIDGuard(ctx context.Context, info Info) *SetIDGuard {
 // RecordMode takes the result of a lookup or creation that has just returned, which saves the first check its request.
 func (g *SetIDGuard) RecordMode(ctx context.Context, info Info) {
 	if hasLevel, _ := g.tree.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel3); hasLevel && info.Mode == RemoveSetID(info.Mode) {
-		g.checkedVersion.Store(info.AttributeVersion)
+		g.checked.last.Store(&checkedVersion{info.AttributeVersion, g.tree.volume.Client.GetLastSessionID()})
 	}
 }
 
-// ShareSetIDGuard returns a guard for one call through a descriptor. Its calls share checkedVersion, which starts at 0.
-func (t *Tree) ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *SetIDGuard {
-	return &SetIDGuard{t, id, checkedVersion}
+// ShareSetIDGuard returns a guard for one call through a descriptor. Its calls share checked.
+func (t *Tree) ShareSetIDGuard(id format.FileID, checked *CheckedMode) *SetIDGuard {
+	return &SetIDGuard{t, id, checked}
 }
 
 // CheckMode implements content.ModeGuard. Below feature level 3, each call fetches the mode.
 func (g *SetIDGuard) CheckMode(ctx context.Context, minVersion uint64, conflictCount int) (uint64, error) {
-	if version := g.checkedVersion.Load(); version != 0 && version >= minVersion && conflictCount < optimisticAttemptCount {
-		return version, nil
+	sessionID := g.tree.volume.Client.GetLastSessionID()
+	if last := g.checked.last.Load(); last != nil && last.version >= max(minVersion, 1) && conflictCount < optimisticAttemptCount &&
+		!format.IsRecoveryBetween(last.sessionID, sessionID) {
+		return last.version, nil
 	}
 	ctx, cancel := g.tree.volume.Client.WithTimeout(ctx)
 	defer cancel()
@@ -93,6 +102,6 @@ func (g *SetIDGuard) CheckMode(ctx context.Context, minVersion uint64, conflictC
 	if err != nil || !hasLevel {
 		return 0, err
 	}
-	g.checkedVersion.Store(info.AttributeVersion)
+	g.checked.last.Store(&checkedVersion{info.AttributeVersion, sessionID})
 	return info.AttributeVersion, nil
 }

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/lock"
@@ -36,7 +35,7 @@ type attributeOperations interface {
 	TraceEntry(ctx context.Context, id, parent format.FileID, name string, changeIndex uint64) (namespace.TracedEntry, error)
 	GetLinkCount(ctx context.Context, id format.FileID) (uint32, error)
 	SetAttributes(ctx context.Context, id format.FileID, change namespace.AttributeChange) (namespace.Info, error)
-	ShareSetIDGuard(id format.FileID, checkedVersion *atomic.Uint64) *namespace.SetIDGuard
+	ShareSetIDGuard(id format.FileID, checked *namespace.CheckedMode) *namespace.SetIDGuard
 	GetExtendedAttributes(ctx context.Context, id format.FileID) (map[string][]byte, error)
 	SetExtendedAttribute(ctx context.Context, id format.FileID, name string, value []byte, flags namespace.ExtendedAttributeFlags) error
 	UpdateExtendedAttributes(ctx context.Context, id format.FileID, edit func(map[string][]byte) error) error

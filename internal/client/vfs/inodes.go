@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
-	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/content"
@@ -53,7 +52,7 @@ func (n *Inodes) ChangeWithin(ctx context.Context, ancestry namespace.Ancestry, 
 
 // ClearSetID removes the set-ID bits of a file, as a chown must. It changes no file that has none.
 func (n *Inodes) ClearSetID(ctx context.Context, id format.FileID) error {
-	_, err := n.ShareSetIDGuard(id, new(atomic.Uint64)).CheckMode(ctx, 0, 0)
+	_, err := n.ShareSetIDGuard(id, new(namespace.CheckedMode)).CheckMode(ctx, 0, 0)
 	return err
 }
 

@@ -20,7 +20,7 @@ type File struct {
 	buffer  *writeBuffer
 	history *content.WriteHistory
 	// checkedMode is shared by the set-ID guards of all changes.
-	checkedMode atomic.Uint64
+	checkedMode namespace.CheckedMode
 	readAhead   readAhead
 	endReads    content.EndReads
 	// unreportedFailure is the next result of ReportEarlierFailure.

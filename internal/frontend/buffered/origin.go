@@ -1,9 +1,8 @@
 package buffered
 
 import (
-	"sync/atomic"
-
 	"github.com/blindfs/blindfs/internal/client/lock"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
@@ -18,10 +17,10 @@ type Origin struct {
 
 // GetChecks returns the checks of a change that is made through no File.
 func (v *Volume) GetChecks(origin Origin, id format.FileID) vfs.Checks {
-	return v.buildChecks(origin, id, new(atomic.Uint64))
+	return v.buildChecks(origin, id, new(namespace.CheckedMode))
 }
 
-func (v *Volume) buildChecks(origin Origin, id format.FileID, checkedMode *atomic.Uint64) vfs.Checks {
+func (v *Volume) buildChecks(origin Origin, id format.FileID, checkedMode *namespace.CheckedMode) vfs.Checks {
 	checks := vfs.Checks{LockScope: origin.LockScope}
 	if origin.ClearsSetID {
 		checks.ModeGuard = v.Require(checks).ShareSetIDGuard(id, checkedMode)
