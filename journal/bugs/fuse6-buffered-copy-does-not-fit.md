@@ -49,4 +49,27 @@ up to ten times as frequent once the estimate is exceeded, and each wait ends af
 It was not kept. It leaves the third row, and elsewhere it equals omitting `--write-back`, which at 30 ms is [13 to 200 times slower](../write-back.md#measurements).
 
 No change of the client alone can close that row: a shard must refuse growth past an exact quota, and cannot tell an earlier buffered write from a later one unless a request preceded it.
-A held sparse file does not reserve either, because a lowered quota refuses growth whatever is freed. **A reservation remains untried:** a record per session and shard that counts as usage, and that commits consume.
+A held sparse file does not reserve either, because a lowered quota refuses growth whatever is freed.
+
+## The reservation
+
+**Invariant.** A write is buffered only while its session has reserved its growth in the file's shard. The record counts as usage, is raised within the shard's share like a commit, and is
+consumed by the commits of buffered writes, which therefore need no share. That closes all three rows above. It needs feature level 4, below which nothing is buffered.
+
+| Choice | Why |
+| --- | --- |
+| One record per session, volume and shard, not per file | A record per file would add a round trip to every file of a tree. |
+| A request sets the size, and the highest sequence wins | Overwrites consume nothing, so added sizes would grow without bound. A delayed release must not end a later reservation. |
+| Sizes are multiples of 4 MiB, and the commit has a flag, not a count | The sum of the changes' bounds is the number of small appends, which would narrow a log's length. |
+| A request adds as much as has been claimed, up to 32 MiB | A fixed 32 MiB in each of many shards would exceed the margin. |
+| The margin of 1 GiB stays | Without it, an idle reservation would take the last blocks of a small quota from other clients. It also covers the cluster's disks. |
+| Combiners still apply buffered writes | A first version excluded them. Its test passed without that, because a batch that exceeds the quota is split until each operation runs alone. |
+| The record ends with its session | Otherwise a crashed mount would keep up to 256 MiB per shard for the 24 hours for which a suspended one can return. |
+
+**Remains.** The loss now needs a second event before the commit: the mount loses contact for 15 s, or another client truncates the file, so that the write grows it by more than its bound. Disks are not reserved.
+
+**Cost.** COSTS
+A write that needs a request blocks during an outage, where it used to be buffered. `blindfs quota` and `df` include the reservations, until 2 s after the last commit. A write with a hole of over 256 MiB is not buffered.
+
+**Tests.** `TestBufferedWritesOutlastEndOfFreeQuota` has the three rows, and `TestBufferedWriteOutlastsQuotaUsedByOtherMount` the second on real processes. `TestBufferedWriteOutlastsQuotaAfterEndOfSession` is expected to fail.
+The tests that had used a lowered quota to make a commit fail now also end the session.

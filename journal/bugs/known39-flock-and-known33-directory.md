@@ -32,3 +32,5 @@ in the kernel, so the wait ends after 30 s. The refusal then lasts until the unl
 **Cost.** One read of `/proc` per such descriptor and request, at most 16 unlocked ones, and a scan of up to 128 descriptors per `opendir`. Those bounds are why a lock can be missed.
 
 **Remains, without a possible fix.** The kernel sends no request, so no daemon can make the `flock` call itself wait or fail. Effects outside the mount are not excluded.
+In Linux 6.12.124, `fuse_dir_operations` has no `flock` (`fs/fuse/dir.c:2201-2210`), so the call ends in `locks_lock_file_wait` (`fs/locks.c:2176-2181`). The only hook before that is a security module's (`:2168`).
+The mount could refuse the call by holding the local lock of every open directory itself (reasoned). But it cannot see a waiter to release it for, so `flock DIRECTORY COMMAND` would never run, even with one mount.

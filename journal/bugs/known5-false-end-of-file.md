@@ -89,3 +89,9 @@ The kernel uses its size in more places than a daemon can intercept. These wrong
 | An offset at the end that was set by `SEEK_SET` or passed as an argument | No request shows it. |
 
 Only the lease for each readable descriptor could cover these.
+
+## No request can be refused instead
+
+In Linux 6.12.124, these paths compare the offset with the kernel's size and return 0 before any request: `fs/read_write.c:1555-1557` and `:1606` for `copy_file_range`, `mm/filemap.c:2934` for `sendfile`,
+and `fs/fuse/file.c:3081` for asynchronous reads. So a fix must raise that size before the other client's append returns. That is either the padding above, or a wait of each append for every mount with a readable descriptor.
+The wait must end for a stopped mount, whose callers then get the same wrong answer, because they need no reply from it.

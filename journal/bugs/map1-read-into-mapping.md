@@ -47,6 +47,10 @@ A fix or a report must know that an evicted page was pinned. Each way that was c
 
 Evicting only the blocks that a change touches, as map2 needs, would leave outages and handovers.
 
+One trigger never reaches the mount. In Linux 6.12.124, each `mmap` of a file that is open for direct I/O evicts all its pages (`fs/fuse/file.c:2647`), and that removes a clean page whatever its references (`mm/truncate.c:579-591`).
+A direct read dirties its destination only at its end (`fs/fuse/file.c:679` for FUSE). Neither step sends a request for a clean page, so the mount can neither prevent nor report that loss. Opening files without direct I/O would avoid
+this trigger, but would give up the coherence of `read`.
+
 ## map2: a mapping of a busy file starved (partly fixed)
 
 **Symptom.** 100,000 random loads from 16 MiB beside another mount's appender did not end in 20 s, nor did two mounts' stores into separate halves of a file. Both took 0.2-0.3 s on 3236469.

@@ -18,3 +18,8 @@ Linux sends `FUSE_SYNCFS` only to virtiofs and `fuseblk`, because any other serv
 **Test.** `TestEndOfMount/Syncfs` is expected to fail.
 
 The report fs7 is this bug. It is still open: a later build of Linux 7.3 still offered protocol 7.46 in its `INIT`. For a mount without `CAP_SYS_ADMIN`, as the unit's, no row above can work, because the call returns while the mount is stopped.
+
+## In the source of Linux 6.12.124
+
+`sync_filesystem` (`fs/sync.c:54-70`) reaches a file system only through writeback and `sync_fs`. Buffered writes are in no page of the kernel. `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set
+(`fs/fuse/inode.c:730`), and only virtiofs sets it (`fs/fuse/virtio_fs.c:1789`). So on that kernel no daemon on `/dev/fuse` learns of the call, with any privilege. The only fix would be to buffer nothing, which is the default mount.

@@ -3,6 +3,8 @@ package mount
 import (
 	"bytes"
 	"context"
+	"math"
+	"os"
 	"sync"
 	"syscall"
 
@@ -20,7 +22,11 @@ import (
 // only if no other client has changed the file since before the first, so the bytes that the call reports are contiguous.
 
 // maxJoinedSize bounds the atomic part of a traced write, the count of a joinedRead, and the memory of all calls of either kind.
+// A larger append is joined whole and alone.
 const maxJoinedSize = 256 << 20
+
+// maxCallSize is the kernel's MAX_RW_COUNT.
+var maxCallSize = uint64(math.MaxInt32 &^ (os.Getpagesize() - 1))
 
 // callRemainder is the part of a call that the kernel has yet to send, at the kernel's offsets.
 type callRemainder struct {
@@ -98,7 +104,7 @@ func (c *splitCalls) recordPart(in *fuse.WriteIn, mayBeAppend bool) {
 	}
 }
 
-// applyTracedWrite applies the whole call, up to maxJoinedSize, if the request with data is its first. It applies
+// applyTracedWrite applies the whole call, up to maxJoinedSize unless it appends, if the request with data is its first. It applies
 // only data for any other request, and if the kernel will stop at an unreadable address.
 func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, in *fuse.WriteIn, call caller.DataCall, data []byte, previous *writePart) error {
 	c, isAppend, size := f.splitCalls, call.IsAppend, call.Size
@@ -108,16 +114,20 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 		// The arguments of an append have no offset, so this request can be any part. A later one ends the call.
 		return errnoError(syscall.EINTR)
 	case size > uint64(len(data)) && (isAppend || call.Offset == in.Offset):
-		size = min(size, max(caller.ReadFileSizeLimit(in.Pid), in.Offset)-in.Offset) // The kernel ends the call there.
+		size = min(size, max(caller.ReadFileSizeLimit(in.Pid), in.Offset)-in.Offset, maxCallSize) // The kernel ends the call there.
 	default:
 		size = 0
 	}
 	joinedSize := min(size, maxJoinedSize)
+	if isAppend { // Another client's append could separate its parts.
+		joinedSize = size
+	}
 	if joinedSize > uint64(len(data)) {
-		if err := c.joinedBytes.Acquire(ctx, int64(joinedSize)); err != nil {
+		weight := int64(min(joinedSize, maxJoinedSize))
+		if err := c.joinedBytes.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		defer c.joinedBytes.Release(int64(joinedSize))
+		defer c.joinedBytes.Release(weight)
 		buffers, _ := call.ReadBuffers(in.Pid)
 		whole, release := content.AcquireData(int(joinedSize))
 		defer release()
@@ -145,23 +155,18 @@ func (f *fileSystem) applyTracedWrite(ctx context.Context, opened *openHandle, i
 }
 
 // applyLaterPart applies a request that continues a call, unless the call's first request has committed it.
-// A count that is less than len(data) ends the call.
-func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) (byteCount int, err error) {
+func (f *fileSystem) applyLaterPart(ctx context.Context, opened *openHandle, in *fuse.WriteIn, remainder callRemainder, data []byte) (err error) {
 	end := in.Offset + uint64(len(data))
 	switch {
 	case end <= remainder.committedEnd:
 	case remainder.call.IsAppend:
-		byteCount = int(max(remainder.committedEnd, in.Offset) - in.Offset)
-		err = f.commitIfPrivate(ctx, opened, in, content.NewAppend(data[byteCount:]), end, remainder.baseGeneration)
+		err = f.commitIfPrivate(ctx, opened, in, content.NewAppend(data), end, remainder.baseGeneration)
 	default:
 		err = f.applyData(ctx, opened, in, data, false, callPart{mayBeLater: true, mayContinue: end < remainder.end})
 	}
 	if err == nil {
 		remainder.offset = end
 		opened.splitWrites.recordRemainder(in.Pid, remainder)
-		return len(data), nil
-	} else if byteCount > 0 {
-		return byteCount, nil
 	}
-	return 0, err
+	return err
 }

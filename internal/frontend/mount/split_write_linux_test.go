@@ -112,7 +112,7 @@ func TestOversizedAppendIsWhole(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, unix.Munmap(buffer)) })
 	tail := buffer[len(buffer)-tailSize:]
 	copy(tail, newRandomBytes(tailSize))
-	for misalignment := range 2 { // The atomic part ends at the start of a request, and then inside one.
+	for misalignment := range 2 {
 		file := f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND)
 		f.writeString(f.openFile(f.onB("file"), os.O_WRONLY|os.O_APPEND), "earlier")
 		byteCount, err := unix.Write(int(file.Fd()), buffer[misalignment:])
@@ -126,28 +126,24 @@ func TestOversizedAppendIsWhole(t *testing.T) {
 	}
 }
 
-// The test is not parallel, because the child processes of other tests would wait for the stopped mount.
-func TestOversizedAppendEndsAtForeignAppend(t *testing.T) {
+func TestOversizedAppendIsWholeBesideForeignAppends(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
 	skipUnlessMountsMayTrace(t)
-	const maxAtomicSize, sharedSize = 256 << 20, 100
+	const zeroCount = 260 << 20
 	f := newFixture(t)
 	other := f.openFile(f.onB("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	log := f.openFile(f.onA("log"), os.O_WRONLY|os.O_APPEND)
-	// The last request has sharedSize bytes of the atomic part, and a byte of the page that blocks it.
-	_, finish := f.startBlockedCall(startMount(t, f.cluster), 'a', func(buffer []byte) (int, error) {
-		return unix.Writev(int(log.Fd()), [][]byte{make([]byte, maxAtomicSize-sharedSize), buffer[:sharedSize], buffer[len(buffer)-1:]})
-	})
-	waitUntil(t, "the atomic part is committed", func() bool { return f.statPath(other.Name()).Size > 0 })
-	f.writeString(other, "b")
-	byteCount, err := finish()
+	f.repeatCalls(func() error { _, err := other.WriteString("b"); return err })
+	byteCount, err := unix.Writev(int(log.Fd()), [][]byte{[]byte("<"), make([]byte, zeroCount), []byte(">")})
 	require.NoError(t, err)
-	require.Equal(t, maxAtomicSize, byteCount)
-	f.writeString(log, "next")
-	stored := make([]byte, 2*sharedSize)
-	byteCount, err = unix.Pread(int(f.openFile(other.Name(), os.O_RDONLY).Fd()), stored, maxAtomicSize-sharedSize)
-	require.NoError(t, err)
-	require.Equal(t, repeatByte('a', sharedSize)+"bnext", string(stored[:byteCount]))
+	require.Equal(t, zeroCount+2, byteCount)
+	reader, stored := f.openFile(other.Name(), os.O_RDONLY), make([]byte, requestSize/2)
+	f.requireWholeCall(unix.Pread, reader, stored, 0)
+	start := bytes.IndexByte(stored, '<')
+	require.GreaterOrEqual(t, start, 0)
+	f.requireWholeCall(unix.Pread, reader, stored[:2], int64(start+zeroCount))
+	require.Equal(t, "\x00>", string(stored[:2]))
 }
 
 func TestOversizedOverwriteIsWhole(t *testing.T) {

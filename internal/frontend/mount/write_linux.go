@@ -21,7 +21,6 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return uint32(len(data)), f.cache.writeMappedPages(f.nodes.get(in.NodeId), f.handles.get(in.Fh), in.Offset, data)
 	}
-	byteCount := len(data)
 	status := f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) error {
 		var end uint64
 		var position requestPosition
@@ -42,7 +41,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}()
 		var err error
 		if position.remainder != nil {
-			byteCount, err = f.applyLaterPart(ctx, opened, in, *position.remainder, data)
+			err = f.applyLaterPart(ctx, opened, in, *position.remainder, data)
 		} else {
 			err = f.applyWrite(ctx, opened, in, data, position)
 		}
@@ -50,11 +49,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			err = opened.file.CheckCommitted(ctx)
 		}
 		if err == nil {
-			end = in.Offset + uint64(byteCount)
+			end = in.Offset + uint64(len(data))
 		}
 		return err
 	})
-	return uint32(byteCount), status
+	return uint32(len(data)), status
 }
 
 // applyWrite applies a write at its offset or at the end of the file, as its caller asked.
