@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,11 +27,11 @@ func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	root := newFixture(t, "--write-back")
 	root.runCase("WithoutLock", func(f *fixture) {
-		f.killBufferedWriter("file", f.cluster.StorageNodes())()
+		f.killBufferedWriter("file", nil)()
 		waitUntil(f.T, "the write is committed", func() bool { return readFile(f.T, f.onA("file")) == "record" })
 	})
 	root.runCase("WithLock", func(f *fixture) {
-		f.killBufferedWriter("file.locked", f.cluster.StorageNodes())()
+		f.killBufferedWriter("file.locked", nil)()
 		file := f.openFile(f.onA("file.locked"), os.O_RDWR)
 		require.NoError(f, unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}))
 		require.Equal(f, "record", readFile(f.T, file.Name()), "the lock ended before the commit")
@@ -50,7 +49,7 @@ func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
 			m := startMount(t, cluster, "--write-back", "--timeout", timeout.String())
 			f := &fixture{T: t, cluster: cluster, rootB: m.path}
 			// Without the metadata servers the lease of the pages ends, which defers their commit.
-			f.killBufferedWriter(name, slices.Concat(cluster.StorageNodes(), cluster.MetaNodes()))
+			f.killBufferedWriter(name, cluster.MetaNodes())
 			time.Sleep(timeout - 3*time.Second) // The unmount waits up to 5 s for the RELEASE, during which the commit fails.
 			f.requireFailedStop(m, "blindfs mount: commit the buffered writes")
 		})
@@ -101,8 +100,9 @@ func storeIntoMapping(file *os.File, waitForLine func() error) error {
 	return errors.Join(waitForLine(), waitForLine())
 }
 
-// killBufferedWriter starts a process that writes a file on mount B while nodes are paused, and kills it.
-func (f *fixture) killBufferedWriter(name string, nodes []devcluster.Node) (resume func()) {
+// killBufferedWriter starts a process that writes a file on mount B while the storage servers are paused, and kills it. It pauses
+// metaNodes in between, because the write needs them for its quota. resume is for the storage servers.
+func (f *fixture) killBufferedWriter(name string, metaNodes []devcluster.Node) (resume func()) {
 	writer := exec.Command(os.Args[0])
 	writer.Env = append(os.Environ(), writerPathVariable+"="+f.onB(name))
 	input, inputErr := writer.StdinPipe()
@@ -110,11 +110,12 @@ func (f *fixture) killBufferedWriter(name string, nodes []devcluster.Node) (resu
 	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
 	_, err := output.Read(make([]byte, 1))
 	require.NoError(f, err)
-	resume = f.pauseNodes(nodes)
+	resume = f.pauseNodes(f.cluster.StorageNodes())
 	_, err = io.WriteString(input, "\n")
 	require.NoError(f, err)
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(f, err)
+	f.pauseNodes(metaNodes)
 
 	require.NoError(f, writer.Process.Kill())
 	result := make(chan error, 1)

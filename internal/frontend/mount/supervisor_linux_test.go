@@ -70,12 +70,16 @@ func TestCrashedTestLeavesNoMountStopped(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	if os.Getenv(crashVariable) != "" {
-		m := startMount(t, startCluster(t))
+		cluster := startCluster(t)
+		m := startMount(t, cluster)
 		f := &fixture{T: t, rootA: m.path}
 		f.openFile(f.onA("file"), os.O_WRONLY|os.O_CREATE)
 		m.findWatchdog(t)
 		f.runWhileStopped(m.command.Process.Pid, func() {
-			fmt.Println(m.command.Process.Pid, m.path)
+			fmt.Println(m.path, m.command.Process.Pid)
+			for _, node := range cluster.Nodes() {
+				fmt.Println(node.PID)
+			}
 			os.Exit(3)
 		})
 	}
@@ -86,8 +90,10 @@ func TestCrashedTestLeavesNoMountStopped(t *testing.T) {
 	require.EqualError(t, command.Run(), "exit status 3", "%s", &output)
 	var processID uint32
 	var mountpoint string
-	_, err := fmt.Fscan(&output, &processID, &mountpoint)
+	_, err := fmt.Fscan(&output, &mountpoint, &processID)
 	require.NoError(t, err)
-	waitUntil(t, "the mount has exited", func() bool { return caller.HasExited(processID) || caller.IsExiting(processID) })
+	for ; err == nil; _, err = fmt.Fscan(&output, &processID) { // The servers write into the directory that the cleanup removes.
+		waitUntil(t, fmt.Sprint("process ", processID, " has exited"), func() bool { return caller.HasExited(processID) || caller.IsExiting(processID) })
+	}
 	_ = detachMount(mountpoint) // A mount that gets a second SIGTERM exits without its unmount.
 }
