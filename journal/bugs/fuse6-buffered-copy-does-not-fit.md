@@ -68,7 +68,8 @@ consumed by the commits of buffered writes, which therefore need no share. That 
 
 **Remains.** The loss now needs a second event before the commit: the mount loses contact for 15 s, or another client truncates the file, so that the write grows it by more than its bound. Disks are not reserved.
 
-**Cost.** COSTS
+**Cost.** One commit in the file's shard before a write that finds no reservation, and one for the release. In three alternating runs with 30 ms between all processes, on three busy cores, one file of 20 KiB
+took 0.74-0.81 s instead of 0.63-0.74, 40 such files 25.3-26.0 s instead of 23.3-25.5, and 128 MiB 4.3-4.8 s instead of 4.3-5.1.
 A write that needs a request blocks during an outage, where it used to be buffered. `blindfs quota` and `df` include the reservations, until 2 s after the last commit. A write with a hole of over 256 MiB is not buffered.
 
 **Tests.** `TestBufferedWritesOutlastEndOfFreeQuota` has the three rows, and `TestBufferedWriteOutlastsQuotaUsedByOtherMount` the second on real processes. `TestBufferedWriteOutlastsQuotaAfterEndOfSession` is expected to fail.
