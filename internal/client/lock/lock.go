@@ -39,7 +39,8 @@ type Conflict struct {
 
 // SetLock acquires, converts or releases the bytes of each change for its owner, in order and in one step.
 // If another owner's lock prevents one, it changes nothing and returns that lock. After OutcomeUnknown,
-// a release is still carried out, and an acquisition may be.
+// a release is still carried out, and an acquisition may be. A release that the shard refuses, as after a loss of access,
+// still ends the locks in this client. Other clients then find them until the file's next update or the end of the session.
 //
 // Locks end with the client's session. Until their owner has released them, mutations that depend on
 // them (see Scope) and that owner's acquisitions on the file fail with LockLost. But see
@@ -64,6 +65,9 @@ func (m *Manager) SetLock(ctx context.Context, id format.FileID, changes ...Lock
 		for getStrongestMode(changes) == Unlocked || ctx.Err() == nil {
 			conflict, err := locked.applyChanges(lifetime, changes)
 			if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.SessionExpired) || lifetime.Err() != nil {
+				if err != nil && call.isUnlock() && !errors.Is(err, errcode.TooLarge) {
+					locked.forgetLocks(changes)
+				}
 				return conflict, err
 			}
 		}
@@ -204,6 +208,15 @@ func (l *lockedFile) applyChanges(ctx context.Context, changes []Lock) (*Conflic
 		}
 		kind = l.selectRetryKind(changes)
 	}
+}
+
+// forgetLocks applies unlocks without the shard. Their owners do not repeat them, so the locks would later count as lost for ever.
+func (l *lockedFile) forgetLocks(unlocks []Lock) {
+	next := l.held
+	for _, unlock := range unlocks {
+		next = next.apply(unlock)
+	}
+	l.table.setHeld(l, l.sessionID, next)
 }
 
 // findLocalConflict returns a lock of this client that prevents changes. If the held locks were lost with an
