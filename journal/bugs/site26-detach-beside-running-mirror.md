@@ -6,4 +6,4 @@ Found by a model testing the operator's tools, with `mirror detach; mirror run`.
 - **Fix:** `isAttached`. Each progress report and each commit of a round follows a read of the primary that shows no detach, recovery or promotion since the mirror loaded its volumes. A detach already trimmed the catalog log past every cursor,
   so this needs no new field, and works with servers of the last release. A volume also stays behind until the primary's answer names the standby's checkpoint as its own.
 - **Cost:** none. The mirror made those reads before.
-- **Tests:** the two in `admin/mirror/detach_test.go`, one of which detaches before each of a mirror's first 40 requests.
+- **Tests:** `TestMirrorCopiesChangesAfterDetachAndSecondMirror`, a step of `TestRandomHistories`, and `TestDetachBetweenAnyTwoStepsOfMirror`, which detaches before each of a mirror's first 40 requests.

@@ -276,3 +276,19 @@ func TestSwitchCopiesBlocksOfDeletedVolume(t *testing.T) {
 		require.Equal(t, expected, readSnapshot(t, p.openDefault(p.west), "monday"))
 	})
 }
+
+func TestSwitchReleasesLostBlocksOfFileThatStandbyHasDeleted(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		volume := p.openDefault(p.east)
+		require.NoError(t, volume.WriteFile(t.Context(), "/draft", []byte("draft"), 0o644))
+		p.mirrorOnce(p.east, p.west)
+		purgeFile(t, volume, "/draft")
+		time.Sleep(2 * time.Minute) // The primary deletes the file, and the standby does so after the next round.
+		p.mirrorOnce(p.east, p.west)
+		time.Sleep(2 * time.Minute)
+		p.mirrorOnce(p.east, p.west)
+		eraseStorage(p.west)
+		p.switchSites(p.east, p.west)
+		p.checkBlocks(p.west)
+	})
+}

@@ -9,9 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/member"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
@@ -93,5 +96,88 @@ func TestDetachBetweenAnyTwoStepsOfMirror(t *testing.T) {
 		for name, tree := range expected {
 			require.Equal(t, tree, readSnapshot(t, promoted, name))
 		}
+	})
+}
+
+func TestRefusedMirrorDoesNotUndoDetachAfterForceRejoin(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, p *pair) {
+		ctx, survivor := t.Context(), p.east.Meta[0]
+		p.mirrorOnce(p.east, p.west)
+		survivor.Crash()
+		require.NoError(t, p.dial(p.east).RotateKey(ctx, simcluster.VolumeName)) // The standby's cursor passes the survivor's log.
+		p.mirrorOnce(p.east, p.west)
+		p.forceRejoin(p.east, survivor)
+		require.NoError(t, mirror.Detach(ctx, p.dialOperator(p.east)))
+		require.ErrorContains(t, mirror.Run(ctx, p.dialOperator(p.east), p.dialOperator(p.west), mirror.Options{}), "force-rejoin")
+		p.promote(p.west)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, wire.Site_PRIMARY, p.getSite(p.east).Role)
+	})
+}
+
+// startFailback returns once standby has the catalog of primary, and has begun a round that it will not end.
+func (p *pair) startFailback(primary, standby *simcluster.Cluster, backupDirectory string) {
+	require.NoError(p.t, p.openDefault(primary).WriteFile(p.t.Context(), "/large", make([]byte, 4<<20), 0o644))
+	m := p.startMirror(primary, standby, mirror.Options{BytesPerSecond: 10 << 10, BackupDirectory: backupDirectory})
+	time.Sleep(20 * time.Second)
+	p.killMirror(m)
+	require.NoError(p.t, m.stop())
+}
+
+func TestPromotionDuringFailbackReturnsKeyringOfCheckpoint(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		const name = simcluster.VolumeName
+		ctx, east, directory := t.Context(), p.dial(p.east), t.TempDir()
+		_, alice := p.east.AddPersonDevice(east, "alice", p.newHost())
+		_, bob := p.east.AddMember(east, name, "bob", wire.Role_WRITER)
+		require.NoError(t, east.CreateGroup(ctx, "staff"))
+		require.NoError(t, east.AddToGroup(ctx, "staff", []string{"alice"}, false))
+		require.NoError(t, east.GrantGroup(ctx, name, "staff", wire.Role_READER))
+		p.mirrorOnce(p.east, p.west)
+		p.detachAndAttach(east, p.getSite(p.west))
+		require.NoError(t, east.CreateGroup(ctx, "unmirrored"))
+		require.NoError(t, east.GrantGroup(ctx, name, "unmirrored", wire.Role_READER))
+		require.NoError(t, east.RotateKey(ctx, "group:staff"))
+		require.NoError(t, east.RotateKey(ctx, name))
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/brief", []byte("unmirrored"), 0o644))
+		expected := readTree(t, p.openDefault(p.east))
+
+		p.promote(p.west)
+		west := p.dial(p.west)
+		for range 2 {
+			require.NoError(t, west.RotateKey(ctx, name))
+		}
+		_, err := west.Disable(ctx, "bob", member.DisableOptions{})
+		require.NoError(t, err)
+		_, carol := p.west.AddMember(west, name, "carol", wire.Role_WRITER)
+		p.startFailback(p.west, p.east, directory)
+		require.NotEmpty(t, p.promote(p.east)[0].Pending)
+
+		groupMember, err := p.redial(p.east, alice)
+		require.NoError(t, err)
+		require.Equal(t, expected, readTree(t, p.openVolume(groupMember, name)))
+		require.ErrorIs(t, p.openAs(p.east, bob), errcode.PermissionDenied)
+		require.ErrorIs(t, p.openAs(p.east, carol), errcode.PermissionDenied)
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/letter", []byte("new"), 0o644))
+		expected = readTree(t, p.openDefault(p.east))
+		east = p.dial(p.east)
+		_, err = keyed.Run(ctx, &keyed.Cluster{Client: east, Network: east.Config().Network}, "")
+		require.NoError(t, err)
+
+		require.NoError(t, p.trySwitch(p.east, p.west, mirror.Options{BackupDirectory: directory}))
+		require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+	})
+}
+
+func TestPromotionDuringFailbackKeepsRevocationOfContinuedKeyring(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		_, bob := p.east.AddMember(p.dial(p.east), simcluster.VolumeName, "bob", wire.Role_WRITER)
+		p.mirrorOnce(p.east, p.west)
+		p.detachAndAttach(p.dialOperator(p.east), p.getSite(p.west))
+		p.promote(p.west)
+		require.NoError(t, p.dial(p.west).Revoke(t.Context(), simcluster.VolumeName, "bob", ""))
+		p.startFailback(p.west, p.east, "")
+		require.NotEmpty(t, p.promote(p.east)[0].Pending)
+		require.ErrorIs(t, p.openAs(p.east, bob), errcode.PermissionDenied)
 	})
 }

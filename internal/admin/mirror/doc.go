@@ -26,7 +26,7 @@
 //
 // Both clusters retain the checkpoint of the promotion. The former primary keeps its later changes in a local snapshot, and
 // its first round covers the keys that either cluster has changed. If either lacks that checkpoint, the former primary
-// keeps one of its own, so that it can be promoted until that round ends.
+// keeps one of its own, with the volume's keyring, so that it can be promoted until that round ends.
 //
 // # Write IDs
 //

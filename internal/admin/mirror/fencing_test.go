@@ -99,3 +99,31 @@ func TestSitesThatWereBothPromotedAreFencedUntilOperatorChooses(t *testing.T) {
 		require.Equal(t, "final", string(data))
 	})
 }
+
+func TestPromotionAfterInterruptedSwitchNeedsConfirmation(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx, operator := t.Context(), p.dialOperator(p.west)
+		_, bob := p.east.AddMember(p.dial(p.east), simcluster.VolumeName, "bob", wire.Role_WRITER)
+		p.mirrorOnce(p.east, p.west)
+		sessionID, err := operator.GetSessionID(ctx)
+		require.NoError(t, err)
+		follow := &wire.SiteCommand_Follow{Follow: &wire.SiteCommand_Peer{Id: p.getSite(p.east).ClusterId, TakesOver: true}}
+		_, err = session.CallCluster(ctx, p.dialOperator(p.east).Client, wire.ChangeSite, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{}})
+		require.NoError(t, err)
+		for _, command := range []*wire.SiteCommand{{Command: follow}, {Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: true}}} {
+			command.Session = sessionID
+			_, err = session.CallCluster(ctx, operator.Client, wire.ChangeSite, command)
+			require.NoError(t, err)
+		}
+		p.west.CrashAll()
+		require.NoError(t, mirror.PromoteFenced(ctx, p.dialOperator(p.east)))
+		p.confirm(p.east, "")
+		require.NoError(t, p.dial(p.east).Revoke(ctx, simcluster.VolumeName, "bob", ""))
+		p.east.CrashAll()
+
+		startAll(p.west)
+		_, err = mirror.Promote(ctx, p.dialOperator(p.west))
+		require.NoError(t, err)
+		require.ErrorContains(t, p.openAs(p.west, bob), "mirror confirm")
+	})
+}

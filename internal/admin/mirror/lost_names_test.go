@@ -43,7 +43,8 @@ func (p *pair) loseOnlyShard(c *simcluster.Cluster) {
 }
 
 // runAfterLostShard runs test once west has been promoted, because east has lost its shard. west has the expected tree.
-func runAfterLostShard(t *testing.T, test func(t *testing.T, p *pair, expected map[string]string)) {
+// prepare runs before the first copy.
+func runAfterLostShard(t *testing.T, prepare func(p *pair), test func(t *testing.T, p *pair, expected map[string]string)) {
 	options := simcluster.Options{Seed: 1, MetaCount: 5, ConfigureMeta: func(config *meta.Config) { config.ReplicaCount, config.ShardCount = 3, 1 }}
 	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
 		options.Primary = east
@@ -51,6 +52,7 @@ func runAfterLostShard(t *testing.T, test func(t *testing.T, p *pair, expected m
 		ctx, volume, administrator := t.Context(), p.openDefault(p.east), p.dial(p.east)
 		time.Sleep(10 * time.Second) // The clusters reach their feature level.
 		require.NoError(t, volume.WriteFile(ctx, "/brief", []byte("draft"), 0o644))
+		prepare(p)
 		expected, m := readTree(t, volume), p.startMirror(p.east, p.west, mirror.Options{})
 		p.waitUntilMirrored(p.west)
 		p.killMirror(m)
@@ -68,7 +70,7 @@ func runAfterLostShard(t *testing.T, test func(t *testing.T, p *pair, expected m
 }
 
 func TestVolumeKeepsLostNamesUntilFailbackHasCopiedIt(t *testing.T) {
-	runAfterLostShard(t, func(t *testing.T, p *pair, _ map[string]string) {
+	runAfterLostShard(t, func(*pair) {}, func(t *testing.T, p *pair, _ map[string]string) {
 		ctx := t.Context()
 		require.NoError(t, p.dial(p.west).CreateVolume(ctx, "other"))
 		m := p.startMirror(p.west, p.east, mirror.Options{BackupDirectory: t.TempDir(), Volumes: []string{"other"}})
@@ -83,10 +85,29 @@ func TestVolumeKeepsLostNamesUntilFailbackHasCopiedIt(t *testing.T) {
 
 func TestFailbackReplacesVolumesWithLostNames(t *testing.T) {
 	directory := t.TempDir()
-	runAfterLostShard(t, func(t *testing.T, p *pair, expected map[string]string) {
+	runAfterLostShard(t, func(*pair) {}, func(t *testing.T, p *pair, expected map[string]string) {
 		_, err := mirror.Switch(t.Context(), p.dialOperator(p.west), p.dial(p.east), mirror.Options{BackupDirectory: directory})
 		require.NoError(t, err)
 		require.Equal(t, expected, readTree(t, p.openDefault(p.east)))
 		require.Empty(t, listSnapshotNames(t, p.openDefault(p.east)), "a snapshot from after the loss would list as empty")
+	})
+}
+
+func TestLostHeldSnapshotDoesNotStopMirrorOfItsVolume(t *testing.T) {
+	holdSnapshot := func(p *pair) {
+		p.createEvidence(p.east, "monday")
+		p.placeHold(p.dial(p.east), "monday")
+	}
+	runAfterLostShard(t, holdSnapshot, func(t *testing.T, p *pair, _ map[string]string) {
+		require.NoError(t, p.trySwitch(p.west, p.east, mirror.Options{AllowsDifferences: true}))
+		evidence := p.createEvidence(p.east, "tuesday")
+		expected := readTree(t, p.openDefault(p.east))
+		north := p.replaceStandby(p.east)
+		p.switchLeavingSnapshot(p.east, north, "monday")
+		volume := p.openDefault(north)
+		require.NoError(t, volume.Remove(t.Context(), "/not-fenced"))
+		require.Equal(t, expected, readTree(t, volume))
+		require.Equal(t, []string{"tuesday"}, listSnapshotNames(t, volume))
+		require.Equal(t, evidence, readSnapshot(t, volume, "tuesday"))
 	})
 }

@@ -142,13 +142,18 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 	return nil
 }
 
-// watchCheckpoints runs until ctx ends. The standby deletes an unlinked file some time after its round, whose checkpoint
-// then retains the blocks. So such a volume gets another round.
+// watchCheckpoints runs until ctx ends.
 func (m *mirror) watchCheckpoints(ctx context.Context) {
 	for range periodic.Ticks(ctx, releaseInterval) {
-		changed, _ := listChangedVolumes(ctx, m.standby) // After an error it lacks some, which the next tick finds.
-		m.markBehind(changed)
+		m.markStaleCheckpoints(ctx)
 	}
+}
+
+// markStaleCheckpoints gives another round to each volume that has changed in the standby. That deletes an unlinked file some
+// time after its round, whose checkpoint then retains the blocks.
+func (m *mirror) markStaleCheckpoints(ctx context.Context) {
+	changed, _ := listChangedVolumes(ctx, m.standby) // After an error it lacks some, which the next call finds.
+	m.markBehind(changed)
 }
 
 // markBehind returns the volumes that it has marked, given the result of listChangedVolumes in either cluster.

@@ -85,9 +85,9 @@ func (h *history) runStep() {
 		run    func()
 	}{
 		{"change files", 6, h.changeFiles}, {"use the trash", 3, h.useTrash}, {"create a snapshot", 4, h.createSnapshot}, {"change a snapshot", 3, h.changeSnapshot},
-		{"rotate the key", 1, func() { require.NoError(h.t, h.administrator.RotateKey(h.t.Context(), simcluster.VolumeName)) }},
+		{"rotate the key", 1, h.rotateKey},
 		{"mirror", 2, h.mirrorAll}, {"kill a mirror", 5, h.interruptMirror}, {"crash a site", 1, h.crashSite}, {"detach", 1, h.detachStandby},
-		{"promote", 3, h.promoteStandby}, {"switch", 2, h.switchSites},
+		{"detach beside a mirror", 1, h.detachBesideMirror}, {"promote during a failback", 1, h.promoteDuringFailback}, {"promote", 3, h.promoteStandby}, {"switch", 2, h.switchSites},
 	}
 	for {
 		if step := steps[h.random.IntN(len(steps))]; h.random.IntN(6) < step.weight {
@@ -99,6 +99,10 @@ func (h *history) runStep() {
 }
 
 func (h *history) recordTree() { h.allowed = append(h.allowed, readTree(h.t, h.volume)) }
+
+func (h *history) rotateKey() {
+	require.NoError(h.t, h.administrator.RotateKey(h.t.Context(), simcluster.VolumeName))
+}
 
 func (h *history) changeFiles() {
 	for range 1 + h.random.IntN(8) {
@@ -159,8 +163,10 @@ func (h *history) changeSnapshot() {
 	}
 }
 
-func (h *history) mirrorAll() {
-	m := h.startMirror(h.primary, h.standby, h.options)
+func (h *history) mirrorAll() { h.finishMirror(h.startMirror(h.primary, h.standby, h.options)) }
+
+// finishMirror stops m once the standby reports that it is current.
+func (h *history) finishMirror(m *runningMirror) {
 	h.waitUntilMirrored(h.standby)
 	require.NoError(h.t, m.stop())
 	h.allowed = h.allowed[len(h.allowed)-1:]
@@ -195,6 +201,33 @@ func (h *history) crashSite() {
 
 func (h *history) detachStandby() {
 	require.NoError(h.t, mirror.Detach(h.t.Context(), h.administrator))
+}
+
+// detachBesideMirror changes the primary after a detachment that a second mirror has undone at once.
+func (h *history) detachBesideMirror() {
+	standby, m := h.getSite(h.standby), h.startMirror(h.primary, h.standby, h.options)
+	time.Sleep(h.chooseDuration())
+	h.detachAndAttach(h.administrator, standby)
+	time.Sleep(h.chooseDuration())
+	h.createSnapshot()
+	h.changeFiles()
+	if h.finishMirror(m); h.random.IntN(2) == 0 {
+		h.promoteStandby()
+	}
+}
+
+// promoteDuringFailback leaves the primary without a checkpoint, and perhaps with an unmirrored key, before both sites are promoted in turn.
+func (h *history) promoteDuringFailback() {
+	h.interruptMirror()
+	if h.detachAndAttach(h.administrator, h.getSite(h.standby)); h.random.IntN(3) > 0 {
+		h.rotateKey()
+	}
+	h.changeFiles()
+	h.promoteStandby()
+	require.NoError(h.t, h.volume.WriteFile(h.t.Context(), "/large", make([]byte, 2<<20), 0o644))
+	h.recordTree()
+	h.interruptMirror()
+	h.promoteStandby()
 }
 
 // promoteStandby does nothing after a detachment, because the primary would never be fenced.

@@ -53,6 +53,12 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		if snapshot.Id <= max(v.checkpoint, request.SnapshotFloor) {
 			continue
 		}
+		if isLost, err := m.isLostSnapshot(ctx, v, snapshot.Id); err != nil {
+			return err
+		} else if isLost {
+			m.options.Logger.Error("force-rejoin has lost a snapshot, which the standby does not get; run 'blindfs fsck'", "volume", v.name, "snapshot_id", snapshot.Id)
+			continue
+		}
 		startTime, wasResumed := time.Now(), m.recordRound(v, v.checkpoint, true)
 		if err := m.runRound(ctx, v, snapshot, pace, hasBase, wasResumed); err != nil {
 			if errors.Is(err, errcode.NoSpace) || errcode.IsDamage(err) { // A later snapshot may lack the file.
@@ -75,6 +81,15 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		return errcode.New(errcode.Unavailable, "the primary has returned no snapshot")
 	}
 	return nil
+}
+
+// isLostSnapshot reports whether a recovery has removed a member's snapshot from a shard of the primary, whose catalog still lists it.
+func (m *mirror) isLostSnapshot(ctx context.Context, v *volume, id uint64) (bool, error) {
+	if m.site.PairedPeerRecoveryNumber == 0 || format.IsHiddenSnapshot(id) {
+		return false, nil
+	}
+	isWhole, err := hasSnapshot(ctx, v.id, id, m.primary)
+	return !isWhole, err
 }
 
 // abandonPending makes the next attempt take a new hidden snapshot, and list the members' snapshots again.

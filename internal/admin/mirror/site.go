@@ -192,7 +192,8 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	peer.TakesOver = takesOver
 	response, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_Follow{Follow: peer}})
 	// A refused standby is not attached. But if force-rejoin has lost the pairing, the standby's promotion must fence the primary.
-	hasLostPairing := standby.Role == wire.Site_STANDBY && standby.PairedPeerRecoveryNumber != primary.RecoveryNumber
+	wasDetached := primary.TrimmedPosition > standby.Catalog.GetPosition()
+	hasLostPairing := standby.Role == wire.Site_STANDBY && standby.PairedPeerRecoveryNumber != primary.RecoveryNumber && !wasDetached
 	if isPermanent(err) && primary.PeerId == 0 && !hasLostPairing {
 		err = errors.Join(err, Detach(ctx, m.primary))
 	}

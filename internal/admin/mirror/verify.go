@@ -94,6 +94,10 @@ func (m *mirror) completeGroups(ctx context.Context) (incompleteCount int, err e
 		if err := m.refillGroups(ctx, groups); err != nil {
 			m.options.Logger.Warn("the search for blocks that the standby has lost failed", "error", err)
 		}
+		m.markStaleCheckpoints(ctx) // The primary may never have had the blocks that only those retain.
+		if _, err := m.catchUp(ctx); err != nil {
+			return 0, err
+		}
 		groups, err = m.waitForCompleteGroups(ctx)
 	}
 	return len(groups), err

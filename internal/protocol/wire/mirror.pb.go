@@ -727,8 +727,6 @@ type MirroredVolume struct {
 	ReportCount uint64 `protobuf:"varint,4,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
 	// With is_diverged: the primary lacks keys of those changes, so the next round empties the trash.
 	IsForked bool `protobuf:"varint,5,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
-	// The checkpoint is of a volume with Volume.has_lost_names, which the primary's catalog replaces before the first round ends.
-	HasLostNames bool `protobuf:"varint,6,opt,name=has_lost_names,json=hasLostNames,proto3" json:"has_lost_names,omitempty"`
 	// The remaining fields are only in a response.
 	Id   uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
 	Name string `protobuf:"bytes,11,opt,name=name,proto3" json:"name,omitempty"`
@@ -804,13 +802,6 @@ func (x *MirroredVolume) GetReportCount() uint64 {
 func (x *MirroredVolume) GetIsForked() bool {
 	if x != nil {
 		return x.IsForked
-	}
-	return false
-}
-
-func (x *MirroredVolume) GetHasLostNames() bool {
-	if x != nil {
-		return x.HasLostNames
 	}
 	return false
 }
@@ -2430,7 +2421,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x16revoked_administrators\x18\x05 \x03(\tR\x15revokedAdministrators\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x121\n" +
 	"\avolumes\x18\a \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\x126\n" +
-	"\tdeletions\x18( \x01(\v2\x18.blindfs.LoggedDeletionsR\tdeletions\"\xbc\x03\n" +
+	"\tdeletions\x18( \x01(\v2\x18.blindfs.LoggedDeletionsR\tdeletions\"\x96\x03\n" +
 	"\x0eMirroredVolume\x125\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x15.blindfs.SnapshotInfoR\n" +
@@ -2439,8 +2430,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12!\n" +
 	"\freport_count\x18\x04 \x01(\x04R\vreportCount\x12\x1b\n" +
-	"\tis_forked\x18\x05 \x01(\bR\bisForked\x12$\n" +
-	"\x0ehas_lost_names\x18\x06 \x01(\bR\fhasLostNames\x12\x0e\n" +
+	"\tis_forked\x18\x05 \x01(\bR\bisForked\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\v \x01(\tR\x04name\x12\x1d\n" +

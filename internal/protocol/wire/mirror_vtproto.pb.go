@@ -716,16 +716,6 @@ func (m *MirroredVolume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
-	if m.HasLostNames {
-		i--
-		if m.HasLostNames {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.IsForked {
 		i--
 		if m.IsForked {
@@ -2548,9 +2538,6 @@ func (m *MirroredVolume) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportCount))
 	}
 	if m.IsForked {
-		n += 2
-	}
-	if m.HasLostNames {
 		n += 2
 	}
 	if m.Id != 0 {
@@ -4878,26 +4865,6 @@ func (m *MirroredVolume) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForked = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLostNames", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLostNames = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)

@@ -77,7 +77,7 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 		}
 		return nil
 	}
-	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked, HasLostNames: volume.HasLostNames}, getUnmirroredName(site)
+	kept, name := &wire.MirroredVolume{IsDiverged: request.IsDiverged, IsForked: request.IsForked}, getUnmirroredName(site)
 	published := listSnapshots(tx, request.Id)
 	candidates := slices.Concat(listRetained(loadMirrored(tx, request.Id)), published)
 	if index := slices.IndexFunc(candidates, func(info *wire.SnapshotInfo) bool { return info.Id == request.Checkpoint }); index >= 0 {
@@ -97,6 +97,9 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 		}
 	}
 	storeMirrored(tx, request.Id, kept)
+	if site.FeatureLevel >= format.FeatureLevel4 && kept.IsDiverged && (kept.Checkpoint.GetTimeNs() == 0 || volume.HasLostNames) {
+		storeCheckpointKeyring(tx, volume)
+	}
 	if request.IsForked { // The snapshot of the finished backup would last as long as the mirror's session.
 		discardTemporarySnapshots(tx, request.Id)
 	}

@@ -58,8 +58,11 @@ func isRetained(reader kv.Reader, volume, id uint64) bool {
 
 // storeMirrored discards the snapshots that are then neither retained nor published.
 func storeMirrored(tx kv.Writer, volume uint64, mirrored *wire.MirroredVolume) {
-	key, retained := encodeIDKey(prefixMirroredVolume, volume), listRetained(mirrored)
-	for _, info := range listRetained(loadMirrored(tx, volume)) {
+	key, retained, previous := encodeIDKey(prefixMirroredVolume, volume), listRetained(mirrored), loadMirrored(tx, volume)
+	if previous.IsDiverged && !mirrored.IsDiverged {
+		deleteCheckpointKeyring(tx, volume)
+	}
+	for _, info := range listRetained(previous) {
 		if !containsSnapshot(retained, info.Id) && (format.IsHiddenSnapshot(info.Id) || !containsSnapshot(listSnapshots(tx, volume), info.Id)) {
 			discardSnapshot(tx, volume, info)
 		}

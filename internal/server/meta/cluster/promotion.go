@@ -14,6 +14,8 @@ import (
 func beginPromotion(tx kv.Writer, site *wire.Site, isPlanned bool, session uint64) error {
 	switch {
 	case site.Role == wire.Site_PROMOTING:
+		// Only a switch knows that the primary is still fenced. Otherwise it may have served again, and revoked a member.
+		site.IsPlanned = site.IsPlanned && (isPlanned || site.FeatureLevel < format.FeatureLevel4)
 	case site.Role != wire.Site_STANDBY:
 		return newRoleConflict(site)
 	case !site.HasWholeCatalog():
@@ -69,15 +71,12 @@ func finishPromotion(tx kv.Writer, site *wire.Site, epoch uint32, session uint64
 			}
 			forgetUncutSnapshots(tx, volume.Id, getCutBound(site, mirrored), math.MaxUint64)
 			mirrored.Pending = nil
+			volume = restoreCheckpointKeyring(tx, volume)
 		}
 		if version := GetQuotaShares(tx, volume.Id).Version; version > 0 && site.FeatureLevel >= format.FeatureLevel4 { // Imports ignore the shares.
 			storeQuotaShares(tx, &wire.QuotaShares{Volume: volume.Id, Version: version + 1})
 		}
-		if mirrored.HasLostNames {
-			volume.HasLostNames = true
-			storeVolume(tx, volume)
-		}
-		mirrored.IsDiverged, mirrored.IsForked, mirrored.HasLostNames = false, false, false
+		mirrored.IsDiverged, mirrored.IsForked = false, false
 		if storeMirrored(tx, volume.Id, mirrored); !site.IsPlanned { // A revocation may be among the lost changes.
 			suspendAfterRecovery(tx, volume)
 			requireReview(tx, volume.Name, epoch)

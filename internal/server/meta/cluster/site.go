@@ -189,8 +189,12 @@ func detachStandby(tx kv.Writer, site *wire.Site) error {
 	for _, id := range listMirroredIDs(tx) {
 		storeMirrored(tx, id, &wire.MirroredVolume{})
 	}
-	// The position is skipped, so that the standby would scan again.
-	trimCatalogLog(tx, site, catalogPosition.add(tx, 1), catalogPosition.get(tx))
+	// The trim passes every cursor, even one from commits that a recovery has lost. A mirror thus sees the detach, and scans again.
+	trimCatalogLog(tx, site, catalogPosition.get(tx), catalogPosition.get(tx))
+	if site.FeatureLevel >= format.FeatureLevel4 {
+		catalogPosition.raise(tx, format.GetRecoveryBase(getRecoveryNumber(tx)))
+	}
+	site.TrimmedPosition = catalogPosition.add(tx, 1)
 	site.PeerId, site.PeerAddresses, site.PeerHeldVolumes = 0, nil, nil
 	return nil
 }

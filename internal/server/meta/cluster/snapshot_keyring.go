@@ -17,7 +17,12 @@ import (
 func storeSnapshotKeyring(tx kv.Writer, snapshotID uint64, volume *wire.Volume) {
 	prefix := encodeIDKey(prefixSnapshotKeyring, snapshotID)
 	tx.Set(prefix, binary.BigEndian.AppendUint64(nil, volume.Id))
-	for _, key := range listKeyringKeys(tx, volume) {
+	copyRecords(tx, prefix, listKeyringKeys(tx, volume))
+}
+
+// copyRecords stores the present ones of keys again under prefix.
+func copyRecords(tx kv.Writer, prefix []byte, keys [][]byte) {
+	for _, key := range keys {
 		if value := tx.Get(key); value != nil {
 			setCopy(tx, slices.Concat(prefix, key), value)
 		}
@@ -26,14 +31,21 @@ func storeSnapshotKeyring(tx kv.Writer, snapshotID uint64, volume *wire.Volume) 
 
 // listKeyringKeys returns the keys that GetVolume and ListMembers read for a volume and its groups.
 func listKeyringKeys(reader kv.Reader, volume *wire.Volume) [][]byte {
+	keys := listOwnKeyringKeys(reader, volume)
+	for _, stored := range listApprovals(reader, volume.Id) {
+		if approval := stored.decode(); len(volume.GroupKey) == 0 && approval.GetIsGroup() && findGroup(reader, approval) != nil {
+			keys = append(keys, listOwnKeyringKeys(reader, findGroup(reader, approval))...)
+		}
+	}
+	return keys
+}
+
+// listOwnKeyringKeys is listKeyringKeys without the groups.
+func listOwnKeyringKeys(reader kv.Reader, volume *wire.Volume) [][]byte {
 	keys := slices.Concat([][]byte{encodeVolumeKey(volume.Name), encodeIDKey(prefixVolumeName, volume.Id)},
 		listKeys(reader, encodeIDKey(prefixKeyringRecord, volume.Id)), listKeys(reader, encodeGrantKey(volume.Id, volume.KeyCommitment, nil)))
 	for _, stored := range listApprovals(reader, volume.Id) {
-		approval := stored.decode()
-		keys = append(keys, encodeApprovalKey(volume.Id, stored.deviceKey), encodeRoleKey(stored.deviceKey, volume.Name), encodeRecipientKey(approval.GetRecipientHash()))
-		if len(volume.GroupKey) == 0 && approval.GetIsGroup() && findGroup(reader, approval) != nil {
-			keys = append(keys, listKeyringKeys(reader, findGroup(reader, approval))...)
-		}
+		keys = append(keys, encodeApprovalKey(volume.Id, stored.deviceKey), encodeRoleKey(stored.deviceKey, volume.Name), encodeRecipientKey(stored.decode().GetRecipientHash()))
 	}
 	return keys
 }
@@ -44,7 +56,7 @@ func deleteSnapshotKeyring(tx kv.Writer, snapshotID uint64) {
 	}
 }
 
-// snapshotKeyringReader reads the copies of storeSnapshotKeyring by their original keys.
+// snapshotKeyringReader reads the copies of copyRecords by their original keys.
 type snapshotKeyringReader struct {
 	live   kv.Reader
 	prefix []byte

@@ -77,6 +77,8 @@ const (
 	prefixSnapshotKeyring = 104 // snapshot ID -> volume ID; snapshot ID, a key of the keyring tables -> its value before a failback
 	prefixPendingReview   = 105 // volume name -> the site epoch of an unplanned promotion that no administrator of it has accepted
 
+	prefixCheckpointKeyring = 106 // volume ID, a key of the keyring tables -> its value before a failback, until the first round ends
+
 	prefixStagedRecord   = 140 // a key of the catalog -> the wire.CatalogRecord that replaces it once the staged catalog is whole
 	prefixStagedDeletion = 141 // the ID of a snapshot or hold -> empty, if the primary has logged its deletion
 )
