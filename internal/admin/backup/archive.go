@@ -83,7 +83,9 @@ func (a *Archive) ReadDirectory(ctx context.Context, id format.FileID, cursor []
 	}
 	entries = make([]namespace.Entry, len(page.Entries))
 	for index, exported := range page.Entries {
-		if view := exported.View; view.Inode.Type == wire.Inode_FILE {
+		if view := exported.View; view.State != nil && view.State.BlockCount == 0 { // It is the mark of markLostContents.
+			view.State = nil
+		} else if view.Inode.Type == wire.Inode_FILE {
 			if view.State, err = a.loadState(view.File); err != nil {
 				return nil, nil, err
 			}

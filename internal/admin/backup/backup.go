@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -29,6 +30,9 @@ type Source struct {
 	SnapshotName string
 	// BaseName, unless it is empty, makes the backup an increment since the snapshot of that name.
 	BaseName string
+	// ReportLoss, unless it is nil, makes a full backup go on past lost blocks and contents, which are then damaged in the backup too.
+	// It is called concurrently.
+	ReportLoss func(file format.FileID, err error)
 }
 
 type exporter struct {
@@ -44,6 +48,9 @@ type exporter struct {
 	stream    *streamWriter
 	// lastWindow is the record after which an interrupted backup continues, or nil.
 	lastWindow *wire.BackupWindow
+	reportLoss func(file format.FileID, err error)
+	// lostFiles has the IDs of the files that skipLostContents has skipped.
+	lostFiles sync.Map
 }
 
 func call[Request, Response any](ctx context.Context, c *client.Client, group uint32, method *rpc.Method[Request, Response], request *Request) (*Response, error) {
@@ -72,6 +79,9 @@ func newExporter(ctx context.Context, c *client.Client, source Source) (*exporte
 	}
 	header := &wire.BackupHeader{Id: &wire.RestoreID{Volume: volume.Id}, VolumeName: source.VolumeName}
 	b := &exporter{client: c, name: source.VolumeName, volume: volume.Id, volumeShard: format.GetVolumeShard(format.VolumeID(volume.Id), c.ShardCount()), header: header}
+	if source.BaseName == "" {
+		b.reportLoss = source.ReportLoss
+	}
 	if source.SnapshotName == "" {
 		header.Snapshot, err = b.createTemporarySnapshot(ctx)
 	} else if header.Snapshot, err = b.getSnapshot(ctx, source.SnapshotName); err == nil && source.BaseName != "" {
@@ -117,7 +127,9 @@ func (b *exporter) copySnapshot(ctx context.Context) (Summary, error) {
 	if err == nil && b.header.Base == nil {
 		err = b.stream.writeTree(format.RootID[:], func(directory, token []byte) (*wire.ExportDirectoryResponse, error) {
 			request := &wire.ExportDirectoryRequest{Volume: b.volume, Directory: directory, PageToken: token, VolumeSnapshot: b.header.Snapshot.Id}
-			return call(ctx, b.client, b.volumeShard, wire.ExportDirectory, request)
+			page, err := call(ctx, b.client, b.volumeShard, wire.ExportDirectory, request)
+			b.markLostContents(page.GetEntries())
+			return page, err
 		})
 	}
 	if err == nil || errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.DataMissing) {

@@ -69,6 +69,9 @@ func (b *exporter) copyFiles(ctx context.Context) error {
 		return b.visitKeys(ctx, func(key *wire.ChangedKey, firstBlock uint64) error {
 			records := make(recordQueue, queuedRecordCount)
 			startProducer(tasks, records, func() error {
+				if b.skipLostContents(ctx, key) {
+					return nil
+				}
 				if err := b.queueRecords(ctx, key, firstBlock, records); err != nil {
 					return fmt.Errorf("copy file %x: %w", key.File, err)
 				}
@@ -81,7 +84,7 @@ func (b *exporter) copyFiles(ctx context.Context) error {
 		result := make(recordQueue, 1)
 		startProducer(tasks, result, func() error {
 			if window := record.GetWindow(); window != nil {
-				if err := FetchWindow(ctx, b.client, b.volume, window, false); err != nil {
+				if err := b.fetchWindow(ctx, window); err != nil {
 					return fmt.Errorf("copy file %x: %w", window.File, err)
 				}
 			}

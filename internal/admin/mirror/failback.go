@@ -165,12 +165,24 @@ func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, 
 		}
 		clusterID := m.standby.Meta().GetCachedCluster().Placement.GetClusterId()
 		path := filepath.Join(m.options.BackupDirectory, fmt.Sprintf("%016x-%016x-%d-%d.backup", volume.Id, clusterID, epoch, snapshot.Id))
-		if err := m.writeBackup(ctx, backup.Source{VolumeName: volume.Name, SnapshotName: snapshot.Name}, path); retry.IsTransient(err) {
+		logger := m.options.Logger.With("volume", volume.Name, "snapshot", snapshot.Name)
+		err := m.writeBackup(ctx, backup.Source{VolumeName: volume.Name, SnapshotName: snapshot.Name, ReportLoss: func(file format.FileID, err error) {
+			logger.Error("the standby has lost data of a file, which is damaged in the backup too", "file", file, "error", err)
+		}}, path)
+		if snapshot.Id != 0 && (errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.DataMissing)) {
+			if isWhole, err := hasSnapshot(ctx, volume.Id, snapshot.Id, m.standby); err != nil {
+				return err
+			} else if !isWhole {
+				logger.Error("force-rejoin has lost the names of a snapshot, so no backup keeps it")
+				continue
+			}
+		}
+		if retry.IsTransient(err) {
 			return fmt.Errorf("write %s: %w", path, err)
 		} else if err != nil {
 			return errcode.New(errcode.InvalidArgument, "write %s: %v", path, err)
 		}
-		m.options.Logger.Info("a backup keeps unmirrored changes", "volume", volume.Name, "snapshot", snapshot.Name, "path", path)
+		logger.Info("a backup keeps unmirrored changes", "path", path)
 	}
 	return nil
 }
@@ -185,6 +197,7 @@ func (m *mirror) writeBackup(ctx context.Context, source backup.Source, path str
 	}
 	_, err = backup.Write(ctx, m.standby, source, output)
 	if err := errors.Join(err, output.Sync(), output.Close()); err != nil {
+		_ = os.Remove(output.Name()) // No attempt resumes it.
 		return err
 	}
 	return cmp.Or(os.Rename(output.Name(), path), atomicfile.SyncDirectory(filepath.Dir(path)))

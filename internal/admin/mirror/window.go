@@ -11,7 +11,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/replica"
 	"github.com/blindfs/blindfs/internal/protocol/retry"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
@@ -41,7 +40,7 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 		if err := f.limits.bandwidth.WaitN(ctx, blockCount*format.SealedBlockSize); err != nil {
 			return err
 		}
-		if lost, err = fetchReadableBlocks(ctx, f.source, f.target.Volume, window, isLost); err != nil {
+		if lost, err = fetchReadableBlocks(ctx, f.source, f.target.Volume, window, backup.IsLost); err != nil {
 			return err
 		}
 	}
@@ -69,34 +68,26 @@ func (f *fileCopy) copyWindow(ctx context.Context, request *wire.ImportWindowReq
 	return nil
 }
 
-// isLost reports whether every server of a block has answered without a good copy.
-func isLost(err error) bool {
-	return errcode.IsDamage(err) && !errors.Is(err, replica.ErrReplicaUnreachable)
-}
-
 // fetchReadableBlocks reduces window to the blocks that source can read, and returns extents for those whose errors isUnreadable accepts.
 func fetchReadableBlocks(ctx context.Context, source *client.Client, volume uint64, window *wire.BackupWindow, isUnreadable func(error) bool) (lost []*wire.Extent, err error) {
 	isMirror := acceptsMirrorGets(source.Client)
 	if err := backup.FetchWindow(ctx, source, volume, window, isMirror); !isUnreadable(err) {
 		return nil, err
 	}
-	extents := window.Extents
+	whole := &wire.BackupWindow{File: window.File, Extents: window.Extents}
 	window.Extents, window.SealedBlocks = nil, nil
-	for _, extent := range extents {
-		for offset := range uint64(extent.BlockCount) {
-			block := extent.FirstBlock + offset
-			single := &wire.BackupWindow{File: window.File, Extents: appendBlocks(nil, extent, block, 1)}
-			switch err := backup.FetchWindow(ctx, source, volume, single, isMirror); {
-			case err == nil:
-				window.Extents, window.SealedBlocks = appendBlocks(window.Extents, extent, block, 1), append(window.SealedBlocks, single.SealedBlocks...)
-			case isUnreadable(err):
-				lost = appendBlocks(lost, extent, block, 1)
-			default:
-				return nil, err
-			}
+	err = backup.FetchEachBlock(ctx, source, volume, whole, isMirror, func(block *wire.Extent, sealed []byte, err error) error {
+		switch {
+		case err == nil:
+			window.Extents, window.SealedBlocks = appendBlocks(window.Extents, block, block.FirstBlock, 1), append(window.SealedBlocks, sealed...)
+		case isUnreadable(err):
+			lost = appendBlocks(lost, block, block.FirstBlock, 1)
+		default:
+			return err
 		}
-	}
-	return lost, nil
+		return nil
+	})
+	return lost, err
 }
 
 func countBlocks(extents []*wire.Extent) (blockCount int) {

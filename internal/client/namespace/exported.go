@@ -17,7 +17,7 @@ func (t *Tree) OpenExportedEntry(ctx context.Context, exported *wire.ExportedEnt
 			return Entry{}, err
 		}
 	}
-	entry.Info, err = t.openInfo(ctx, child, exported.View)
+	entry.Info, err = t.openChildInfo(ctx, child, exported.View)
 	return entry, err
 }
 
