@@ -92,3 +92,23 @@ func TestRefusedMirrorLeavesPrimaryDetached(t *testing.T) {
 		require.Zero(t, site.PeerId)
 	})
 }
+
+// west and north both start site epoch 1, so they give one ID to different snapshots.
+func TestFailbackRefusesSnapshotsWithOneID(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		p.mirrorOnce(p.east, p.west)
+		north := p.replaceStandby(p.east)
+		p.promote(p.west)
+		drill := p.createEvidence(p.west, "drill")
+		p.placeHold(p.dial(p.west), "drill")
+		p.switchSites(p.east, north)
+		p.createEvidence(north, "monday")
+		p.switchSites(north, p.east)
+		require.NoError(t, mirror.Detach(t.Context(), p.dialOperator(p.east)))
+
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{BackupDirectory: t.TempDir()}), "have the same ID")
+		require.NoError(t, mirror.Detach(t.Context(), p.dialOperator(p.east)))
+		p.promote(p.west)
+		p.requireHeld(p.west, "unmirrored-2-drill", drill)
+	})
+}

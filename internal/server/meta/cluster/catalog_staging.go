@@ -139,9 +139,10 @@ func (u *catalogUpdate) applyRecords() {
 	}
 }
 
-// checkNothingIsUndone refuses an update that would end a legal hold, a disabling or a wall of which the primary knows nothing.
+// checkNothingIsUndone refuses an update that would end a legal hold, a disabling or a wall of which the primary knows nothing,
+// or take one snapshot for another.
 func (u *catalogUpdate) checkNothingIsUndone() (err error) {
-	records := u.listRecords()
+	records, ownSnapshots := u.listRecords(), map[uint64][]*wire.SnapshotInfo{}
 	for _, record := range records {
 		switch key, value := record.Key, getRecordValue(record); {
 		case key[0] == prefixVolumeName && len(value) == 0:
@@ -150,6 +151,8 @@ func (u *catalogUpdate) checkNothingIsUndone() (err error) {
 			err = u.checkDisabling(key[1:], records)
 		case key[0] == prefixVolume && value != nil && u.site.HasOwnCatalog:
 			err = u.checkWalls(findVolumeByName(u.tx, string(key[1:])), wire.DecodeStored[wire.Volume](value))
+		case key[0] == prefixSnapshot && value != nil && u.site.HasOwnCatalog:
+			err = u.checkSnapshotID(binary.BigEndian.Uint64(key[1:]), wire.DecodeStored[wire.SnapshotInfo](value), ownSnapshots)
 		}
 		if err != nil {
 			return err
@@ -167,6 +170,21 @@ func (u *catalogUpdate) checkPurge(volume uint64) error {
 		}
 	}
 	return nil
+}
+
+// checkSnapshotID fails if this cluster and a third one have started the same site epoch, and issued one ID twice in a volume.
+// ownSnapshots caches the published and then the retained snapshots of each volume.
+func (u *catalogUpdate) checkSnapshotID(volume uint64, next *wire.SnapshotInfo, ownSnapshots map[uint64][]*wire.SnapshotInfo) error {
+	if _, isCached := ownSnapshots[volume]; !isCached {
+		ownSnapshots[volume] = append(listSnapshots(u.tx, volume), listRetained(loadMirrored(u.tx, volume))...)
+	}
+	own := ownSnapshots[volume]
+	if index := slices.IndexFunc(own, func(info *wire.SnapshotInfo) bool { return info.Id == next.Id }); index < 0 || own[index].TimeNs == next.TimeNs {
+		return nil
+	}
+	return errcode.New(errcode.InvalidArgument,
+		"in volume %q, the primary's snapshot %q and another of this cluster have the same ID, because two standbys were promoted; mirror to an empty cluster after 'blindfs mirror detach'",
+		findVolume(u.tx, volume).GetName(), next.Name)
 }
 
 // checkDisabling accepts a disabled device to which the primary gives nothing, because it cannot be disabled there.
