@@ -7,6 +7,9 @@
 **Fix.** A missing entry is left out, and its directory is listed again for the names that are new. After 8 such rounds the request gets 503.
 Leaving it out alone would drop a file that was renamed within its directory, and report success.
 
+**Regression, copy2.** A model testing that fix found that the rename of a directory then gave 201 without any of its files. The new listing found the directory missing too, and nothing looked for its new name.
+Now every ancestor of a missing entry is listed again, and the whole source once a directory is missing. If the source itself is, the request gets 404.
+
 **Remaining.** The copy is still no snapshot: it can miss a file that another client moves between two directories of the source.
 
-**Test.** `TestCopyOfDirectoryOutlastsRenamesInItsSource`.
+**Tests.** `TestCopyOfDirectoryOutlastsRenamesInItsSource`, `TestCopyOmitsNoFileOfRenamedDirectory`.

@@ -93,8 +93,20 @@ func (c *copiedEntry) recordMissing(err error) error {
 // isOmitted reports whether c or one of its directories is missing.
 func (c *copiedEntry) isOmitted() bool { return c != nil && (c.isMissing || c.parent.isOmitted()) }
 
-// captureEntries returns entries and further ones, also after an error. A missing entry may have another name now, as after a
-// save through a temporary file, so it lists that directory again.
+func (c *copiedEntry) isMissingDirectory() bool { return c.isMissing && c.mode.IsDir() }
+
+// listDirectories returns c and the directories below it, except missing ones.
+func (c *copiedEntry) listDirectories() (directories []*copiedEntry) {
+	if c.isMissing || !c.mode.IsDir() {
+		return nil
+	}
+	for _, child := range c.children {
+		directories = append(directories, child.listDirectories()...)
+	}
+	return append(directories, c)
+}
+
+// captureEntries returns entries and further ones, also after an error.
 func (e *exchange) captureEntries(entries []*copiedEntry) ([]*copiedEntry, error) {
 	entries = slices.Clip(entries)
 	for added, attemptCount := entries, 0; len(added) > 0; attemptCount++ {
@@ -102,22 +114,44 @@ func (e *exchange) captureEntries(entries []*copiedEntry) ([]*copiedEntry, error
 			return entries, errFileKeepsChanging
 		}
 		// A snapshot keeps the context of its capture, so that must be the request's.
-		err := visitEntries(e.ctx, added, func(entry *copiedEntry) error { return entry.recordMissing(e.captureEntry(entry)) })
+		err := visitEntries(e.ctx, slices.DeleteFunc(slices.Clone(added), (*copiedEntry).isOmitted), func(entry *copiedEntry) error {
+			return entry.recordMissing(e.captureEntry(entry))
+		})
+		if err == nil {
+			added, err = e.listRenamedEntries(added)
+		}
 		if err != nil {
-			return entries, err
-		}
-		changed := map[*copiedEntry]bool{}
-		for _, entry := range added {
-			if entry.isMissing && !entry.parent.isOmitted() {
-				changed[entry.parent] = true
-			}
-		}
-		if added, err = e.listNewDescendants(slices.Collect(maps.Keys(changed))); err != nil {
 			return entries, err
 		}
 		entries = append(entries, added...)
 	}
 	return entries, nil
+}
+
+// listRenamedEntries returns the new entries that can be the missing ones among captured, as after a save through a temporary
+// file. It lists their ancestors again or, once a directory is missing, the whole source. It fails if the root is missing.
+func (e *exchange) listRenamedEntries(captured []*copiedEntry) (added []*copiedEntry, err error) {
+	ancestors := map[*copiedEntry]bool{}
+	var root *copiedEntry
+	for _, entry := range captured {
+		for ancestor := entry.parent; entry.isMissing && ancestor != nil; ancestor = ancestor.parent {
+			if root = ancestor; !ancestor.isOmitted() {
+				ancestors[ancestor] = true
+			}
+		}
+	}
+	directories := slices.Collect(maps.Keys(ancestors))
+	if slices.ContainsFunc(captured, (*copiedEntry).isMissingDirectory) {
+		directories = root.listDirectories()
+	}
+	for range maxConditionalAttempts {
+		found, err := e.listNewDescendants(directories)
+		if added = append(added, found...); err != nil || !slices.ContainsFunc(directories, (*copiedEntry).isMissingDirectory) {
+			return added, err
+		}
+		directories = root.listDirectories()
+	}
+	return nil, errFileKeepsChanging
 }
 
 // copyEntries captures entries concurrently, and creates them in order. With releasesSource, mutations of the source can follow the capture.

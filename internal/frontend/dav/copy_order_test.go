@@ -94,6 +94,38 @@ func TestCopyOfDirectoryOutlastsRenamesInItsSource(t *testing.T) {
 	})
 }
 
+// The directory has more files than one round of captures, so it can be renamed after its own capture and before theirs.
+func TestCopyOmitsNoFileOfRenamedDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const fileCount = captureConcurrency + 2
+	for _, rename := range [][2]string{{"/source/new", "/source/sent"}, {"/source/new", "/source/archive/sent"}, {"/source", "/moved"}} {
+		runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+			volume, ctx := near.volume, t.Context()
+			require.NoError(t, errors.Join(volume.MkdirAll(ctx, "/source/new", 0o755), volume.Mkdir(ctx, "/source/archive", 0o755)))
+			for index := range fileCount {
+				require.NoError(t, volume.Symlink(ctx, "target", "/source/new/"+strconv.Itoa(index)))
+			}
+			for delay, isFinished := distantDelay/2, false; !isFinished; delay += 2 * distantDelay {
+				status := distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+				time.Sleep(delay)
+				_, err := volume.Stat(ctx, "/copy")
+				isFinished = err == nil
+				require.NoError(t, volume.Rename(ctx, rename[0], rename[1]))
+				if actual := <-status; actual != http.StatusNotFound || rename[0] != "/source" {
+					require.Equal(t, http.StatusCreated, actual, "after %v", delay)
+					var counts []int
+					for _, name := range []string{"new", "sent", "archive/sent"} {
+						entries, _ := volume.ReadDir(ctx, "/copy/"+name)
+						counts = append(counts, len(entries))
+					}
+					require.Contains(t, counts, fileCount, "%v after %v", rename, delay)
+				}
+				require.NoError(t, errors.Join(volume.Rename(ctx, rename[1], rename[0]), volume.RemoveAll(ctx, "/copy")))
+			}
+		})
+	}
+}
+
 // pipeResponse blocks a handler until its body is read.
 type pipeResponse struct {
 	http.ResponseWriter

@@ -1,4 +1,4 @@
-# copy2: a WebDAV `COPY` turned mode 000 into 0644
+# copy3: a WebDAV `COPY` turned mode 000 into 0644
 
 **Found by** a model testing the connectors, as a lead.
 
