@@ -344,8 +344,7 @@ type RaftMessage struct {
 	Lagging bool `protobuf:"varint,30,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// In a heartbeat response: the server's replica of group 0 is current.
 	FollowsClusterGroup bool `protobuf:"varint,31,opt,name=follows_cluster_group,json=followsClusterGroup,proto3" json:"follows_cluster_group,omitempty"`
-	// In a heartbeat or pre-vote response: the ticks that the replica's last write took, or that a pending one has waited, if more.
-	// In a transfer of leadership: the highest such value among the voters.
+	// In a heartbeat response: the ticks that the replica's last write took, or that a pending one has waited, if more.
 	WriteTicks uint64 `protobuf:"varint,32,opt,name=write_ticks,json=writeTicks,proto3" json:"write_ticks,omitempty"`
 	// In a heartbeat response: the recent lateness of the server's ticks, whether it declines further load, and for how many
 	// ticks under this leader none of its replicas has lagged.
@@ -358,6 +357,8 @@ type RaftMessage struct {
 	LedShardCount *uint32 `protobuf:"varint,37,opt,name=led_shard_count,json=ledShardCount,proto3,oneof" json:"led_shard_count,omitempty"`
 	// In a heartbeat: the leader intends to hand the shard to the receiver. In a response: the sender has recorded that offer.
 	HasShardOffer bool `protobuf:"varint,38,opt,name=has_shard_offer,json=hasShardOffer,proto3" json:"has_shard_offer,omitempty"`
+	// In a rejected pre-vote that answers no request: the sender's vote for the receiver in this term is not durable yet.
+	IsVotePending bool `protobuf:"varint,39,opt,name=is_vote_pending,json=isVotePending,proto3" json:"is_vote_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +543,13 @@ func (x *RaftMessage) GetLedShardCount() uint32 {
 func (x *RaftMessage) GetHasShardOffer() bool {
 	if x != nil {
 		return x.HasShardOffer
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsVotePending() bool {
+	if x != nil {
+		return x.IsVotePending
 	}
 	return false
 }
@@ -2472,7 +2480,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x0fgroups_with_log\x18( \x03(\rR\rgroupsWithLog\"j\n" +
 	"\tRaftBatch\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.blindfs.RaftSenderR\x06sender\x120\n" +
-	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\xf0\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x14.blindfs.RaftMessageR\bmessages\"\x98\x06\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -2498,7 +2506,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\rhealthy_ticks\x18# \x01(\x04R\fhealthyTicks\x12&\n" +
 	"\x0fhad_long_outage\x18$ \x01(\bR\rhadLongOutage\x12+\n" +
 	"\x0fled_shard_count\x18% \x01(\rH\x00R\rledShardCount\x88\x01\x01\x12&\n" +
-	"\x0fhas_shard_offer\x18& \x01(\bR\rhasShardOfferB\x12\n" +
+	"\x0fhas_shard_offer\x18& \x01(\bR\rhasShardOffer\x12&\n" +
+	"\x0fis_vote_pending\x18' \x01(\bR\risVotePendingB\x12\n" +
 	"\x10_led_shard_count\"I\n" +
 	"\tRaftEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -39,8 +39,8 @@
 // group 0, a starved process, a partition from the clients, a move, a server of a better rank, or one with fewer shards,
 // which orders the offers of all leaders (shard_offer.go).
 // The followers of a lost leader campaign in the order of their loads (succession.go). A quorum whose
-// leader answers late replaces it (slow_leader.go). A candidate waits up to 5 s for the votes of servers that have
-// reported slow writes (slow_vote.go). A group's timeouts grow with the round trip to its nearest quorum, and those
+// leader answers late replaces it (slow_leader.go). A candidate waits up to 10 s for the votes of servers that
+// report them as pending (slow_vote.go). A group's timeouts grow with the round trip to its nearest quorum, and those
 // of rejoins and of queries between shards with that to the farthest metadata server (round_trip.go). Package
 // meta/routing tunnels the calls around a broken or slow link, so this one need not know of links.
 //

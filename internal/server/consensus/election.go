@@ -4,7 +4,7 @@ import "go.etcd.io/raft/v3"
 
 // maxVoteWriteTicks bounds the time for which a write suspends the election timeout. A candidate with a hung disk
 // must step down, because it blocks the surveys of rejoining servers.
-const maxVoteWriteTicks = 100
+const maxVoteWriteTicks = 200
 
 // elector starts campaigns early, and suspends Raft's election timeout while votes are being written (slow_vote.go).
 type elector struct {
@@ -14,7 +14,7 @@ type elector struct {
 	// successionTick, if not zero, is when to campaign for the leader that was lost in successionTerm (succession.go).
 	// The campaign is repeated until successionEndTick.
 	successionTick, successionEndTick, successionTerm uint64
-	// voteWaitEndTick is when the election timeout of the current campaign starts.
+	// voteWaitEndTick is when the election timeout of the current campaign continues.
 	voteWaitEndTick uint64
 	// contestEndTick and yieldEndTick end the two rules of split_vote.go.
 	contestEndTick, yieldEndTick uint64
@@ -36,6 +36,7 @@ func (e *elector) isAwaitingSync() bool {
 
 func (e *elector) tick() {
 	g := e.group
+	e.reportPendingVote()
 	// Once an election is under way, only Raft's randomized timeouts ensure that it ends.
 	if g.vote != raft.None || g.softState.Lead != raft.None || !g.configurator.raftMembers[g.rejoiner.getRaftID()] {
 		e.earlyCampaignTick = 0

@@ -28,7 +28,7 @@ type follower struct {
 	// contact describes the last message from the peer, and probe the last entries that were sent to it.
 	contact contact
 	probe   appendProbe
-	// replicaHealth is from the last heartbeat response, and its writeTicks from the last message with hasWriteTicks.
+	// replicaHealth is from the last heartbeat response.
 	replicaHealth
 	// attemptTick is when this replica last handed the group to the peer, or 0.
 	attemptTick uint64

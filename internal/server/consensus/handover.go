@@ -77,8 +77,8 @@ type leaderHealth struct {
 	isLeaving bool
 	// isCutOff is set while most requests reach the server through a proxy.
 	isCutOff bool
-	// isAwaitingLearner is set if every quorum needs this leader's disk until a responding learner votes.
-	isAwaitingLearner bool
+	// isInEveryQuorum is set if the other responding voters are no majority. hasLearner is set if a learner responds.
+	isInEveryQuorum, hasLearner bool
 	// refusesRebalancing rules out a handover for rank alone.
 	refusesRebalancing bool
 	isFirstGroup       bool
@@ -124,8 +124,8 @@ type handoverReason struct {
 var handoverReasons = []handoverReason{
 	// Its attempts follow each other at once, so that no new entry keeps a successor with a slow disk from catching up.
 	{name: "stalled disk", isBetter: func(l leaderHealth, c candidateHealth) bool {
-		// A successor would speed up no commit, and delay the learner's barrier. A disk that is slower still commits none in time.
-		isNeeded := l.isAwaitingLearner && l.writeAge < 2*stalledWriteTicks
+		// A successor would speed up no commit, and delay a learner's barrier. A disk that is slower still commits no barrier in time.
+		isNeeded := l.isInEveryQuorum && (!l.hasLearner || l.writeAge < 2*stalledWriteTicks)
 		return l.writeAge >= stalledWriteTicks && !isNeeded && c.matchIndex > l.matchIndex && c.writeTicks <= l.writeAge/minWriteSpeedup
 	}},
 	{name: "stale replica of group 0", retryTicks: urgentRetryTicks, isBetter: func(l leaderHealth, c candidateHealth) bool {

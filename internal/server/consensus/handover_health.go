@@ -127,12 +127,12 @@ func (n *Node) requestCommitIndices() {
 	}
 }
 
-// reportHealth completes a heartbeat response. Group.send adds the write ticks.
+// reportHealth completes a heartbeat response.
 func (t *leadershipTransfer) reportHealth(m *wire.RaftMessage) {
 	n := t.group.node
 	m.Lagging, m.FollowsClusterGroup, m.HealthyTicks = t.group.health.isLagging.Load(), !n.isFirstGroupStale.Load(), t.healthyTickCount
 	m.TickDelayMicroseconds, m.DeclinesLoad = uint32(n.health.getTickDelay().Microseconds()), n.health.declinesLoad.Load()
-	m.HadLongOutage = t.hadLongOutage
+	m.HadLongOutage, m.WriteTicks = t.hadLongOutage, t.group.writer.getWriteTicks()
 	m.LedShardCount, m.HasShardOffer = n.health.shardLoad.getReport(t.group)
 }
 
@@ -203,6 +203,24 @@ func (t *leadershipTransfer) measureLeader() leaderHealth {
 			t.candidates = append(t.candidates, candidate)
 		}
 	})
-	leader.isAwaitingLearner = hasLearner && len(t.candidates) <= g.configurator.voterCount/2
+	leader.isInEveryQuorum, leader.hasLearner = len(t.candidates) <= g.configurator.voterCount/2, hasLearner
+	leader.refusesRebalancing = leader.refusesRebalancing || !t.hasFastQuorum()
 	return leader
 }
+
+// hasFastQuorum reports whether an election needs no stalled disk. Otherwise it would interrupt the group for seconds.
+func (t *leadershipTransfer) hasFastQuorum() bool {
+	fastCount := 0
+	if t.group.writer.getWriteTicks() < stalledWriteTicks {
+		fastCount++
+	}
+	for _, candidate := range t.candidates {
+		if candidate.writeTicks < stalledWriteTicks {
+			fastCount++
+		}
+	}
+	return fastCount > t.group.configurator.voterCount/2
+}
+
+// getWriteTicks returns replicaHealth.writeTicks.
+func (w *logWriter) getWriteTicks() uint64 { return max(w.lastWriteTicks, w.getWriteAge()) }

@@ -33,7 +33,10 @@ func TestSelectSuccessor(t *testing.T) {
 		{"after a failed attempt", func(l leader, a, _ candidate) { l.tickDelay, a.attemptTick = slow, 1 }, 2, "starved process"},
 		{"cut off", func(l leader, a, _ candidate) { l.isCutOff, a.tickDelay = true, slow }, 2, "cut off from clients"},
 		{"stalled disk", func(l leader, a, b candidate) { l.writeAge, a.matchIndex, b.matchIndex, a.writeTicks = 30, 1, 1, 11 }, 2, "stalled disk"},
-		{"stalled disk that a barrier needs", func(l leader, a, _ candidate) { l.writeAge, l.isAwaitingLearner, a.matchIndex = 30, true, 1 }, 0, ""},
+		{"stalled disk that a barrier needs", func(l leader, a, _ candidate) {
+			l.writeAge, l.isInEveryQuorum, l.hasLearner, a.matchIndex = 30, true, true, 1
+		}, 0, ""},
+		{"stalled disk that every quorum needs", func(l leader, a, _ candidate) { l.writeAge, l.isInEveryQuorum, a.matchIndex = 80, true, 1 }, 0, ""},
 		{"stale group 0", func(l leader, a, _ candidate) { l.staleTicks, a.followsClusterGroup = 20, false }, 2, "stale replica of group 0"},
 		{"move", func(l leader, a, _ candidate) { l.isLeaving, a.isAssigned = true, false }, 2, "move"},
 		{"rank", func(l leader, _, b candidate) { l.rank, b.rank = 3, 0 }, 2, "rank"},

@@ -23,9 +23,6 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 			}
 			g.writer.sendWhenDurable(encoded)
 		}
-	case raftpb.MsgVote:
-		g.elector.startVoteWait()
-		g.send(encodeMessage(g.index, m))
 	case raftpb.MsgSnap:
 		g.catchUp.start(m.GetTo())
 	case raftpb.MsgApp:
@@ -45,9 +42,6 @@ func (g *Group) dispatchMessage(m *raftpb.Message) {
 func (g *Group) step(m *raftpb.Message) { _ = g.raft.Step(m) }
 
 func (g *Group) send(m *wire.RaftMessage) {
-	if hasWriteTicks(m) {
-		m.WriteTicks = g.elector.getReportedWriteTicks(m)
-	}
 	if m.To == g.rejoiner.getRaftID() {
 		g.step(decodeMessage(m))
 	} else if to := g.replicator.findFollower(m.To); to != nil && !g.rejoiner.isBelowVoteFloor(m) {
@@ -64,9 +58,6 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 	if m.To != g.rejoiner.getRaftID() || m.From != from.id && m.From < minLearnerID || g.rejoiner.isBelowVoteFloor(m) {
 		return
 	}
-	if hasWriteTicks(m) {
-		sender.writeTicks = m.WriteTicks
-	}
 	switch getType(m) {
 	case raftpb.MsgHeartbeatResp:
 		sender.replicaHealth = decodeHealth(m)
@@ -74,6 +65,10 @@ func (g *Group) receive(from *peer, incarnation uint64, m *wire.RaftMessage) {
 		g.transfer.recordOffer(m)
 	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
 	case raftpb.MsgPreVoteResp:
+		if m.IsVotePending {
+			g.elector.recordPendingVote(m)
+			return
+		}
 		if !m.Reject && g.elector.postponeCampaign() {
 			return
 		}

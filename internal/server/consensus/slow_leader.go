@@ -22,7 +22,7 @@ const (
 	fastLinkTicks = 4
 	// firstCommitTicks is the time that a term's first entry gets. A leader grants no read index before that is committed,
 	// and a slow disk is no reason to replace it here.
-	firstCommitTicks = 2 * maxVoteWriteTicks
+	firstCommitTicks = maxVoteWriteTicks
 )
 
 // slowLeaderDetector replaces a leader whose read indices are late.

@@ -1,8 +1,8 @@
 package consensus
 
-// A vote is sent once it is durable. If that takes longer than the election timeout, a candidate with a faster disk has
-// given up by then, in every term. So the messages that start a campaign report their sender's write time, and the
-// candidate waits for it. Safety does not depend on when elections happen.
+// A vote is sent once it is durable. If that takes longer than the election timeout, a candidate with a faster disk would
+// give up before, in every term. So the voter reports that its vote is pending, and the candidate waits for as long as it
+// does. Safety does not depend on when elections happen.
 
 import (
 	"go.etcd.io/raft/v3"
@@ -11,36 +11,24 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 )
 
-// slowVoteTicks is the age of a pending vote from which its replica ignores pre-votes.
+// slowVoteTicks is the age of a pending vote from which its replica reports it, and ignores pre-votes. Each report
+// suspends the candidate's election timeout for as long.
 const slowVoteTicks = electionTicks / 2
 
-func hasWriteTicks(m *wire.RaftMessage) bool {
-	kind := getType(m)
-	return kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgTimeoutNow
-}
-
-// getReportedWriteTicks includes the other voters in a transfer, whose target campaigns without a pre-vote.
-func (e *elector) getReportedWriteTicks(m *wire.RaftMessage) uint64 {
-	ownTicks := max(e.group.writer.lastWriteTicks, e.group.writer.getWriteAge())
-	if getType(m) == raftpb.MsgTimeoutNow {
-		return max(ownTicks, e.getSlowestVoterWriteTicks())
+// reportPendingVote uses a rejected pre-vote of the current term, which a candidate of an earlier release ignores.
+func (e *elector) reportPendingVote() {
+	g := e.group
+	if e.isWritingSlowVote() && g.vote != g.rejoiner.getRaftID() && g.tickCount%heartbeatTicks == 0 {
+		g.send(&wire.RaftMessage{
+			Group: g.index, Type: int32(raftpb.MsgPreVoteResp), From: g.rejoiner.getRaftID(), To: g.vote, Term: g.term, Reject: true, IsVotePending: true,
+		})
 	}
-	return ownTicks
 }
 
-func (e *elector) getSlowestVoterWriteTicks() (writeTicks uint64) {
-	for _, f := range e.group.replicator.followers {
-		if f.isVoter && e.group.replicator.isResponding(f.id) {
-			writeTicks = max(writeTicks, f.writeTicks)
-		}
+func (e *elector) recordPendingVote(report *wire.RaftMessage) {
+	if g := e.group; report.Term == g.term {
+		e.voteWaitEndTick = g.tickCount + slowVoteTicks
 	}
-	return writeTicks
-}
-
-// startVoteWait allows for two writes, because a vote can wait for the sync before its own.
-func (e *elector) startVoteWait() {
-	voteTicks := 2 * min(e.getSlowestVoterWriteTicks(), maxVoteWriteTicks/2)
-	e.voteWaitEndTick = e.group.tickCount + max(voteTicks, electionTicks) - electionTicks
 }
 
 // isAwaitingSlowVote reports whether the election timeout is suspended.

@@ -48,7 +48,7 @@ func TestElectionWaitsForVoterWithSlowDisk(t *testing.T) {
 	for _, testCase := range []struct {
 		serverCount int
 		syncDelay   time.Duration
-	}{{3, 700 * time.Millisecond}, {3, 1500 * time.Millisecond}, {5, 700 * time.Millisecond}, {5, time.Second}} {
+	}{{3, 700 * time.Millisecond}, {3, 1500 * time.Millisecond}, {5, 700 * time.Millisecond}, {5, time.Second}, {3, 3 * time.Second}, {5, 3 * time.Second}} {
 		t.Run(fmt.Sprint(testCase.serverCount, "/", testCase.syncDelay), func(t *testing.T) {
 			t.Parallel()
 			runWithSlowVoter(t, testCase.serverCount, testCase.syncDelay, func(t *testing.T, changeFiles func(require.TestingT)) {
@@ -60,9 +60,9 @@ func TestElectionWaitsForVoterWithSlowDisk(t *testing.T) {
 	}
 }
 
-// A candidate waits at most 5 s for a vote, and a failover can take several elections.
+// The vote, the term's first entry and the commit each wait for up to two syncs.
 func TestElectionWaitsForVoterWithVerySlowDisk(t *testing.T) {
-	runWithSlowVoter(t, 5, 4*time.Second, func(t *testing.T, changeFiles func(require.TestingT)) {
+	runWithSlowVoter(t, 5, 12*time.Second, func(t *testing.T, changeFiles func(require.TestingT)) {
 		knownbug.ExpectFailure(t, "order3", changeFiles)
 	})
 }
