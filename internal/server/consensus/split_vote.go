@@ -13,6 +13,8 @@ import (
 
 const (
 	contestTicks = 2
+	// preCandidateContestTicks outlasts the round trip in which the requests and grants of two campaigns cross.
+	preCandidateContestTicks = electionTicks
 	// contestGapTicks separates two periods of one rule, because a voter that cannot win may campaign in every tick. It does
 	// not apply until elector.successionEndTick, which bounds the repeated campaigns of a succession.
 	contestGapTicks = electionTicks / 2
@@ -28,8 +30,12 @@ func (e *elector) recordPreVote(m *wire.RaftMessage) {
 }
 
 func (e *elector) startPeriod(endTick *uint64) {
-	if now := e.group.tickCount; *endTick == 0 || now >= *endTick+contestGapTicks || now <= e.successionEndTick {
-		*endTick = now + contestTicks
+	g, periodTicks := e.group, uint64(contestTicks)
+	if g.softState.RaftState == raft.StatePreCandidate {
+		periodTicks = preCandidateContestTicks
+	}
+	if now := g.tickCount; *endTick == 0 || now >= *endTick+g.scaleTicks(contestGapTicks) || now <= e.successionEndTick {
+		*endTick = now + g.scaleTicks(periodTicks)
 	}
 }
 

@@ -53,3 +53,25 @@ func TestSimultaneousCampaignsOfTwoInFiveDoNotSplit(t *testing.T) {
 		require.NotNil(t, findLeader(followers, 0))
 	})
 }
+
+// The requests of the two campaigns cross on the link, which takes longer than contestTicks.
+func TestSimultaneousCampaignsOverSlowLinkDoNotSplit(t *testing.T) {
+	const delay = 3 * tickInterval
+	runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.servers, 0)
+		followers := c.listOthers(leader)
+		c.network.SetLinkFaults(followers[0].name, followers[1].name, simnet.Faults{MinDelay: delay, MaxDelay: delay})
+		time.Sleep(time.Second)
+		oldTerm, _ := leader.getGroup(0).Leadership()
+		c.network.Isolate(leader.name)
+		time.Sleep(tickInterval)
+		for _, s := range followers {
+			g := s.getGroup(0)
+			require.True(t, g.lock())
+			require.NoError(t, g.raft.Campaign())
+			g.unlock()
+		}
+		term, _ := c.waitForLeader(followers, 0).getGroup(0).Leadership()
+		require.Equal(t, oldTerm+1, term)
+	})
+}
