@@ -17,6 +17,6 @@
 
 **Rejected, by reasoning.** Trusting any caller with the cluster's ID, which is self-declared. A majority of the storage servers, because the old disk lists replaced ones: in that run, two of its five had the names.
 
-**Limit.** A server on an empty disk knows no storage server. It needs an added member in its `server.toml`, which its log and `status` say.
+**Limit.** A server on an empty disk knows no storage server. It needs an added member in its `server.toml`, which `status` says. [peer2](peer2-reused-address-hides-member.md) and [peer3](peer3-advice-follows-earlier-cluster.md) corrected this fix.
 
 **Tests.** `TestOldDiskThatKnowsNoPeerRejoins`, `TestOperatorIsNotLedToDiskThatKnowsNoPeer` and `TestDiagnosisListsEveryRunningServer`. On real processes, `cat` failed after 20 s with that advice, and now succeeds after 1.1 s.

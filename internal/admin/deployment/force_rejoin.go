@@ -18,7 +18,7 @@ import (
 // It calls recordEffect before the first request that can change a server.
 func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addresses, lostMembers, lostStorageServers []string, lostShards ...uint32) error {
 	request := &wire.ForceRejoinRequest{LostMembers: lostMembers, LostStorageServers: lostStorageServers, LostShards: lostShards, PrepareOnly: true}
-	var unknownAddresses []string
+	hasUnknownPeers := false
 	for _, address := range addresses {
 		status, err := wire.GetConsensusStatus.Call(ctx, pool, address, &wire.Empty{})
 		if err != nil {
@@ -30,12 +30,10 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addre
 			member = status.Members[index]
 		}
 		request.RunningMembers = append(request.RunningMembers, member)
-		for _, peer := range status.UnknownPeers {
-			unknownAddresses = append(unknownAddresses, peer.Address)
-		}
+		hasUnknownPeers = hasUnknownPeers || len(status.UnknownPeers) > 0
 	}
-	if len(unknownAddresses) > 0 {
-		if err := checkRunningMembersAreKnown(ctx, pool, slices.Concat(addresses, unknownAddresses), request); err != nil {
+	if hasUnknownPeers {
+		if err := checkRunningMembersAreKnown(ctx, pool, addresses, request); err != nil {
 			return err
 		}
 	}
@@ -54,8 +52,8 @@ func ForceRejoin(ctx context.Context, pool *rpc.Pool, recordEffect func(), addre
 func checkRunningMembersAreKnown(ctx context.Context, pool *rpc.Pool, seedAddresses []string, request *wire.ForceRejoinRequest) error {
 	servers := metaclient.FindRunningServers(ctx, pool, seedAddresses, discoveryTimeout)
 	newest := metaclient.FindNewestServer(servers)
-	if newest == nil {
-		return nil
+	if err := metaclient.CheckSameCluster(servers); err != nil || newest == nil {
+		return err
 	}
 	for _, member := range newest.Members {
 		isKnown := slices.ContainsFunc(request.RunningMembers, func(given *wire.MetaMember) bool {
@@ -63,7 +61,7 @@ func checkRunningMembersAreKnown(ctx context.Context, pool *rpc.Pool, seedAddres
 			return server != nil && slices.ContainsFunc(server.Members, func(other *wire.MetaMember) bool { return other.Name == member.Name })
 		})
 		if server := servers[member.Name]; server != nil && !isKnown {
-			return errcode.New(errcode.Conflict, "metadata server %s runs at %s, and was added after the disks of the given servers were last written: add its address", member.Name, server.Address)
+			return errcode.New(errcode.Conflict, "metadata server %s runs at %s, and none of the given servers knows it: add its address, or stop it if it is from before a restore of the cluster", member.Name, server.Address)
 		}
 	}
 	return nil

@@ -32,6 +32,9 @@ func Resume(ctx context.Context, pool *rpc.Pool, recordEffect func(), addresses 
 	if len(running) == 0 {
 		return nil, errcode.New(errcode.Unavailable, "no metadata server answers at %v", addresses)
 	}
+	if err := metaclient.CheckSameCluster(running); err != nil {
+		return nil, err
+	}
 	members := metaclient.FindNewestServer(running).Members
 	maps.DeleteFunc(running, func(name string, _ *metaclient.RunningServer) bool {
 		return !slices.ContainsFunc(members, func(member *wire.MetaMember) bool { return member.Name == name })

@@ -23,8 +23,17 @@ const diagnosisTimeout = timing.QueryTimeout
 func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string) error {
 	servers := FindRunningServers(ctx, pool, seedAddresses, diagnosisTimeout)
 	newest := FindNewestServer(servers)
+	hasLeader := func(server *RunningServer) bool {
+		return len(server.Groups) > 0 && server.Groups[format.ClusterGroup].Leader != ""
+	}
 	if newest == nil {
 		return nil
+	}
+	if err := CheckSameCluster(servers); err != nil {
+		if slices.ContainsFunc(slices.Collect(maps.Values(servers)), hasLeader) {
+			err = nil // The client may still connect.
+		}
+		return err
 	}
 	var missingNames []string
 	var blocker string
@@ -34,7 +43,7 @@ func DiagnoseOutage(ctx context.Context, pool *rpc.Pool, seedAddresses []string)
 		case len(newest.ClusterGroupHolders) > 0 && !slices.Contains(newest.ClusterGroupHolders, member.Name):
 		case server == nil || len(server.Groups) == 0:
 			missingNames = append(missingNames, member.Name)
-		case server.Groups[format.ClusterGroup].Leader != "":
+		case hasLeader(server):
 			return nil
 		default:
 			runningCount, blocker = runningCount+1, cmp.Or(blocker, server.RejoinBlocker)
@@ -77,6 +86,10 @@ func explainOutdatedServer(servers map[string]*RunningServer, newest *RunningSer
 			if isMember(name) && isMember(peer.Name) {
 				refusedPeers = append(refusedPeers, peer.Name+" at "+peer.Address)
 			}
+		}
+		if len(refusedPeers) > 0 && servers[name].ClusterId == 0 {
+			return fmt.Sprintf("%s has an empty disk, and does not know its callers %s. If they are from before a restore of the cluster, stop them. "+
+				"Otherwise list them with 'added = true' in the meta_servers of the server.toml of %s, and restart it", name, strings.Join(refusedPeers, " and "), name)
 		}
 		if len(refusedPeers) > 0 {
 			return fmt.Sprintf("the disk of %s predates the addition of %s. Start the storage servers, which confirm added servers. "+

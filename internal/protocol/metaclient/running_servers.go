@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -21,7 +22,8 @@ type RunningServer struct {
 }
 
 // FindRunningServers returns, by name, the metadata servers that answer at seedAddresses, and those that they reveal as members
-// or as unknown peers. It needs no quorum. timeout applies to each call.
+// or as unknown peers. The callers of a server without a cluster ID may belong to an earlier cluster, so they count only if no other
+// server has one. It needs no quorum. timeout applies to each call.
 func FindRunningServers(ctx context.Context, pool *rpc.Pool, seedAddresses []string, timeout time.Duration) map[string]*RunningServer {
 	servers, isQueried := map[string]*RunningServer{}, map[string]bool{}
 	var mutex sync.Mutex
@@ -41,20 +43,53 @@ func FindRunningServers(ctx context.Context, pool *rpc.Pool, seedAddresses []str
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, member := range slices.Concat(status.Members, status.UnknownPeers) {
+			members := status.Members
+			if status.ClusterId != 0 {
+				members = slices.Concat(members, status.UnknownPeers)
+			}
+			for _, member := range members {
 				if startQuery(member.Address); servers[status.Name] == nil || member.Name == status.Name && member.Address == address {
 					servers[status.Name] = &RunningServer{status, address}
 				}
 			}
 		})
 	}
-	mutex.Lock()
-	for _, address := range seedAddresses {
-		startQuery(address)
+	queryAll := func(addresses []string) {
+		mutex.Lock()
+		for _, address := range addresses {
+			startQuery(address)
+		}
+		mutex.Unlock()
+		calls.Wait()
 	}
-	mutex.Unlock()
-	calls.Wait()
+	queryAll(seedAddresses)
+	var callerAddresses []string
+	for _, server := range servers {
+		if server.ClusterId != 0 || !server.Empty {
+			return servers
+		}
+		for _, peer := range server.UnknownPeers {
+			callerAddresses = append(callerAddresses, peer.Address)
+		}
+	}
+	queryAll(callerAddresses)
 	return servers
+}
+
+// CheckSameCluster fails if servers have different cluster IDs. Their topologies are then not comparable.
+func CheckSameCluster(servers map[string]*RunningServer) error {
+	var first *RunningServer
+	for _, name := range slices.Sorted(maps.Keys(servers)) {
+		switch server := servers[name]; {
+		case server.ClusterId == 0:
+		case first == nil:
+			first = server
+		case first.ClusterId != server.ClusterId:
+			return errcode.New(errcode.Unavailable, "metadata server %s belongs to cluster %d, but %s belongs to cluster %d: stop the servers of the cluster that is no longer in use",
+				first.Name, first.ClusterId, name, server.ClusterId)
+		}
+	}
+	return nil
 }
 
 // FindNewestServer returns the server with the newest topology, or nil if servers is empty. An earlier release reports no

@@ -2219,7 +2219,10 @@ type ConsensusStatus struct {
 	// That of the topology which members and cluster_group_holders come from.
 	TopologyVersion uint64 `protobuf:"varint,23,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	// The metadata servers that have called this one as a peer, and that its topology lacks. The addresses are self-declared.
-	UnknownPeers  []*MetaMember `protobuf:"bytes,24,rep,name=unknown_peers,json=unknownPeers,proto3" json:"unknown_peers,omitempty"`
+	// Until cluster_id is set, they may belong to any cluster.
+	UnknownPeers []*MetaMember `protobuf:"bytes,24,rep,name=unknown_peers,json=unknownPeers,proto3" json:"unknown_peers,omitempty"`
+	// 0 until the directory is bound to a cluster, and from earlier releases.
+	ClusterId     uint64 `protobuf:"fixed64,25,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2336,6 +2339,13 @@ func (x *ConsensusStatus) GetUnknownPeers() []*MetaMember {
 		return x.UnknownPeers
 	}
 	return nil
+}
+
+func (x *ConsensusStatus) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type RaftGroupStatus struct {
@@ -2646,7 +2656,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x14lost_storage_servers\x18* \x03(\tR\x12lostStorageServers\x12'\n" +
 	"\x0frecovery_number\x18+ \x01(\rR\x0erecoveryNumber\x12\x1f\n" +
 	"\vlost_shards\x18, \x03(\rR\n" +
-	"lostShards\"\xe7\x03\n" +
+	"lostShards\"\x86\x04\n" +
 	"\x0fConsensusStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.blindfs.MetaMemberR\amembers\x120\n" +
@@ -2660,7 +2670,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\x15cluster_group_holders\x18\x15 \x03(\tR\x13clusterGroupHolders\x12%\n" +
 	"\x0efailure_domain\x18\x16 \x01(\tR\rfailureDomain\x12)\n" +
 	"\x10topology_version\x18\x17 \x01(\x04R\x0ftopologyVersion\x128\n" +
-	"\runknown_peers\x18\x18 \x03(\v2\x13.blindfs.MetaMemberR\funknownPeers\"\x9e\x02\n" +
+	"\runknown_peers\x18\x18 \x03(\v2\x13.blindfs.MetaMemberR\funknownPeers\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x19 \x01(\x06R\tclusterId\"\x9e\x02\n" +
 	"\x0fRaftGroupStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

@@ -90,8 +90,8 @@ type Config struct {
 	// ReserveRecoveryNumber, if set, returns a number of at least minimum that it has never returned on any server, and
 	// the names of the metadata servers that were recorded with it.
 	ReserveRecoveryNumber func(ctx context.Context, minimum uint32, lostStorageServers []string) (*wire.RecoveryNumber, error)
-	// ListConfirmedMembers, if set, returns the names of the metadata servers that the storage servers have recorded.
-	ListConfirmedMembers func(ctx context.Context, firstGroup *Group) []string
+	// QueryConfirmedMembers, if set, returns the reports of those callers that the storage servers have recorded as members.
+	QueryConfirmedMembers func(ctx context.Context, firstGroup *Group, callers []Member) []*wire.MetaIdentityReport
 	// Memory lets the server vouch for its peers, and prove after a crash that its disk is current. The default ends with the node.
 	Memory *witness.Memory
 	// ListWitnesses returns the addresses of the storage servers that are to vouch for this one. The default is none.

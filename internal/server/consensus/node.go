@@ -77,7 +77,7 @@ func Start(config Config) (*Node, error) {
 		rejoin:         rejoinState{wake: newSignal()},
 		prerequisites:  prerequisiteState{missing: make(chan missingPrerequisite)},
 		health:         serverHealth{shardCounts: map[string]int{}, preferredCounts: map[string]int{}},
-		unknownPeers:   unknownPeers{addressesByName: map[string]string{}},
+		unknownPeers:   unknownPeers{sendersByName: map[string]unknownSender{}},
 		directoryLock:  make(chan struct{}, 1),
 		segmentWritten: newSignal(),
 		failed:         make(chan error, 1),

@@ -13,7 +13,7 @@ import (
 // GetStatus returns this server's view of its groups. It involves no other server.
 func (n *Node) GetStatus() *wire.ConsensusStatus {
 	status := &wire.ConsensusStatus{Name: n.self.name, LowOnSpace: n.space.isLow.Load(), FeatureLevel: format.CurrentFeatureLevel}
-	status.FailureDomain, status.TopologyVersion = n.config.FailureDomain, n.GetTopology().Version
+	status.FailureDomain, status.TopologyVersion, status.ClusterId = n.config.FailureDomain, n.GetTopology().Version, n.GetClusterID()
 	status.Empty, status.ClusterGroupHolders = !n.membership.isInitialized.Load(), topology.ListHolders(n.GetTopology().Groups[0])
 	for _, member := range n.GetMembers() {
 		status.Members = append(status.Members, &wire.MetaMember{Name: member.Name, Address: member.Address})

@@ -5,7 +5,6 @@ package consensus
 // servers record each member that is added, and so confirm the callers.
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +16,13 @@ import (
 
 // unknownPeers has the callers that the topology lacked.
 type unknownPeers struct {
-	mutex           failstop.Mutex
-	addressesByName map[string]string
+	mutex         failstop.Mutex
+	sendersByName map[string]unknownSender
+}
+
+type unknownSender struct {
+	address   string
+	clusterID uint64
 }
 
 // isUnknownPeer is false for a removed member.
@@ -33,17 +37,18 @@ func (n *Node) recordUnknownPeer(name string, sender *wire.RaftSender) {
 	}
 	n.unknownPeers.mutex.Lock()
 	defer n.unknownPeers.mutex.Unlock()
-	if addresses := n.unknownPeers.addressesByName; len(addresses) < topology.MaxMemberCount {
-		addresses[name] = sender.GetAddress()
+	if senders := n.unknownPeers.sendersByName; len(senders) < topology.MaxMemberCount {
+		senders[name] = unknownSender{sender.GetAddress(), sender.GetClusterId()}
 	}
 }
 
+// listUnknownPeers omits the callers of other clusters once the directory is bound.
 func (n *Node) listUnknownPeers() (members []Member) {
 	n.unknownPeers.mutex.Lock()
 	defer n.unknownPeers.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(n.unknownPeers.addressesByName)) {
-		if n.isUnknownPeer(name) {
-			members = append(members, Member{Name: name, Address: n.unknownPeers.addressesByName[name]})
+	for _, name := range slices.Sorted(maps.Keys(n.unknownPeers.sendersByName)) {
+		if sender, ownID := n.unknownPeers.sendersByName[name], n.GetClusterID(); n.isUnknownPeer(name) && (ownID == 0 || ownID == sender.clusterID) {
+			members = append(members, Member{Name: name, Address: sender.address})
 		}
 	}
 	return members
@@ -52,17 +57,11 @@ func (n *Node) listUnknownPeers() (members []Member) {
 // adoptConfirmedTopologies adopts the topologies of the unknown peers that the storage servers confirm as members.
 func (n *Node) adoptConfirmedTopologies() {
 	members := n.listUnknownPeers()
-	if len(members) == 0 || n.config.ListConfirmedMembers == nil {
+	if len(members) == 0 || n.config.QueryConfirmedMembers == nil {
 		return
 	}
-	confirmedNames := n.config.ListConfirmedMembers(n.ctx, n.Group(0))
-	for _, member := range members {
-		if !slices.Contains(confirmedNames, member.Name) || !n.isUnknownPeer(member.Name) {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(n.ctx, runningServerTimeout)
-		report, err := wire.GetMetaIdentity.Call(ctx, n.config.Pool, member.Address, &wire.Empty{})
-		if cancel(); err == nil && report.Identity.GetName() == member.Name && isSameCluster(n.identity.current.Load(), report.Identity) {
+	for _, report := range n.config.QueryConfirmedMembers(n.ctx, n.Group(0), members) {
+		if report.Identity != nil && isSameCluster(n.identity.current.Load(), report.Identity) {
 			n.adoptTopology(report.Topology)
 			n.rejoin.wake.notify()
 		}
@@ -71,7 +70,7 @@ func (n *Node) adoptConfirmedTopologies() {
 
 // explainUnknownPeers completes the reason for which this server does not vote.
 func (n *Node) explainUnknownPeers(blocker error) error {
-	if members := n.listUnknownPeers(); blocker != nil && len(members) > 0 {
+	if members := n.listUnknownPeers(); blocker != nil && len(members) > 0 && n.GetClusterID() != 0 {
 		return fmt.Errorf("%w; this server does not know its callers %v: if they are members, list them with 'added = true' in the meta_servers of its server.toml",
 			blocker, listNames(members))
 	}

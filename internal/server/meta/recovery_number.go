@@ -93,19 +93,3 @@ func (s *Server) sendRecoveryNumber(ctx context.Context, servers []*wire.Storage
 	calls.Wait()
 	return responses, failures
 }
-
-// listConfirmedMembers is consensus.Config.ListConfirmedMembers. A name needs two storage servers, so that one that is compromised
-// admits no server. A majority would be too many, because clusterGroup may list mostly servers that were replaced since.
-func (s *Server) listConfirmedMembers(ctx context.Context, clusterGroup *consensus.Group) (names []string) {
-	servers, _ := listStorageServersOf(clusterGroup, nil) // The caller asks again after a failure.
-	responses, _ := s.sendRecoveryNumber(ctx, servers, &wire.RecoveryNumber{})
-	countsByName := map[string]int{}
-	for _, response := range responses {
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(response.GetMetaNames()))) {
-			if countsByName[name]++; countsByName[name] == min(2, len(servers)) {
-				names = append(names, name)
-			}
-		}
-	}
-	return names
-}

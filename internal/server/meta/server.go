@@ -191,7 +191,7 @@ func (s *Server) newNodeConfig(featureLevel uint32, ready <-chan struct{}) conse
 			s.rpcServer.SetClusterID(clusterID)
 		},
 		ReserveRecoveryNumber: s.reserveRecoveryNumber,
-		ListConfirmedMembers:  s.listConfirmedMembers,
+		QueryConfirmedMembers: s.queryConfirmedMembers,
 		Memory:                config.Memory,
 		ListWitnesses:         listWitnesses,
 	}

@@ -9,10 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
@@ -89,4 +92,19 @@ func (f *linkFixture) truncateFiles(t require.TestingT) {
 	for shard, file := range f.files {
 		require.NoError(t, f.Truncate(f.t.Context(), file, 100), "shard %d", shard)
 	}
+}
+
+// The round trip grows in steps, because its estimates rise slowly.
+func TestFileIsCreatedWhileAllLinksAreSlow(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("client")
+		for delay := 50 * time.Millisecond; delay <= time.Second; delay += 50 * time.Millisecond {
+			cluster.Net.SetFaults(simnet.Faults{MinDelay: delay, MaxDelay: delay})
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		_, err := volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Data: []byte("contents")})
+		knownbug.ExpectFailure(t, "rtt1", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -26,13 +27,14 @@ type replacedPeersScenario struct {
 	pool             *rpc.Pool
 }
 
+func listOnlyFounders(config *meta.Config) {
+	if config.Name <= "meta3" {
+		config.AddedMembers = nil
+	}
+}
+
 func runReplacedPeersScenario(t *testing.T, test func(s *replacedPeersScenario)) {
-	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
-		if config.Name <= "meta3" {
-			config.AddedMembers = nil
-		}
-	}}
-	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{ConfigureMeta: listOnlyFounders}, func(t *testing.T, cluster *simcluster.Cluster) {
 		s := &replacedPeersScenario{restartScenario: &restartScenario{T: t, cluster: cluster}, founder: cluster.Meta[0], founderAddresses: cluster.GetMetaAddresses()}
 		o := newOperator(t, cluster)
 		s.requireService()
@@ -91,9 +93,13 @@ func TestOperatorIsNotLedToDiskThatKnowsNoPeer(t *testing.T) {
 					s.oldDisk = vfs.NewCrashableMem()
 				}
 				s.restartAll(s.oldDisk, s.cluster.Storage[0])
-				require.Contains(s, getConsensusStatus(s.founder).RejoinBlocker, "does not know its callers [meta4 meta5]")
 				outage := metaclient.DiagnoseOutage(s.Context(), s.pool, s.founderAddresses)
-				require.ErrorContains(s, outage, "the disk of meta1 predates the addition of meta4")
+				if isEmpty {
+					require.ErrorContains(s, outage, "meta1 has an empty disk, and does not know its callers meta4")
+				} else {
+					require.Contains(s, getConsensusStatus(s.founder).RejoinBlocker, "does not know its callers [meta4 meta5]")
+					require.ErrorContains(s, outage, "the disk of meta1 predates the addition of meta4")
+				}
 				require.NotContains(s, outage.Error(), "force-rejoin")
 				err := deployment.ForceRejoin(s.Context(), s.pool, func() {}, s.founderAddresses[:1], []string{"meta2", "meta3"}, listNodeNames(s.cluster.Storage))
 				require.ErrorContains(s, err, "metadata server meta4 runs at "+s.added[0].GetAddress())
@@ -120,5 +126,68 @@ func TestDiagnosisListsEveryRunningServer(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		addresses := cluster.GetMetaAddresses()
 		require.ErrorContains(t, metaclient.DiagnoseOutage(t.Context(), pool, addresses), "--lost meta1,meta2 "+addresses[2]+" "+addresses[3]+" "+addresses[4])
+	})
+}
+
+// The cluster is created again on its founders. Two of those then lose their disks, and the servers that the first cluster had added start.
+func TestServersOfEarlierClusterMisleadNoRecovery(t *testing.T) {
+	simcluster.Run(t, simcluster.Options{ConfigureMeta: listOnlyFounders}, func(t *testing.T, cluster *simcluster.Cluster) {
+		o, founders, founderAddresses := newOperator(t, cluster), slices.Clone(cluster.Meta), cluster.GetMetaAddresses()
+		for range 2 {
+			added := cluster.AddMeta()
+			callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: added.GetAddress()})
+			o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+		}
+		cluster.CrashAll()
+		for _, node := range slices.Concat(founders, cluster.Storage) {
+			node.Disk = vfs.NewCrashableMem()
+		}
+		applyToNodes((*simcluster.Node).Initialize, founders...)
+		applyToNodes((*simcluster.Node).Start, slices.Concat(founders, cluster.Storage)...)
+		time.Sleep(10 * time.Second)
+		expectedID := getConsensusStatus(founders[0]).ClusterId
+		founders[0].Crash()
+		restartOnEmptyDisks(founders[1:]...)
+		applyToNodes((*simcluster.Node).Start, founders[0], cluster.Meta[3], cluster.Meta[4])
+		time.Sleep(5 * time.Second)
+
+		pool := rpc.NewPool(cluster.NewClientConfig("later operator").Network)
+		defer pool.Close()
+		outage := metaclient.DiagnoseOutage(t.Context(), pool, founderAddresses)
+		require.Error(t, outage)
+		require.NotContains(t, outage.Error(), "meta4")
+		require.ErrorContains(t, metaclient.DiagnoseOutage(t.Context(), pool, cluster.GetMetaAddresses()), "but meta4 belongs to cluster")
+		require.NoError(t, deployment.ForceRejoin(t.Context(), pool, func() {}, founderAddresses, listNodeNames(founders[1:]), nil))
+		time.Sleep(30 * time.Second)
+		for _, node := range founders {
+			require.True(t, getConsensusStatus(node).CaughtUp, node.Name)
+			require.Equal(t, expectedID, getConsensusStatus(node).ClusterId, node.Name)
+		}
+	})
+}
+
+// While meta1 is down, meta5 and meta6 take the addresses of its peers, and meta4 keeps the quorum meanwhile.
+func TestServerFindsPeersAtReusedAddresses(t *testing.T) {
+	addressesByName := map[string]string{"meta4": "meta4:1", "meta5": "meta2:1", "meta6": "meta3:1"}
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		if listOnlyFounders(config); config.AddedMembers != nil {
+			config.AddedMembers = []consensus.Member{{Name: "meta4", Address: "meta4:1"}, {Name: config.Name, Address: addressesByName[config.Name]}}
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		o := newOperator(t, cluster)
+		o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+		cluster.Meta[0].Stop()
+		for index := range 3 {
+			added, replaced := cluster.AddMeta(), cluster.Meta[1+index]
+			callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: addressesByName[added.Name]})
+			callCluster(o, wire.DrainServer, &wire.DrainServerRequest{Name: replaced.Name})
+			time.Sleep(70 * time.Second) // The operator and the storage servers also learn the addresses.
+			replaced.Crash()
+			callCluster(o, wire.RemoveServer, &wire.RemoveServerRequest{Name: replaced.Name})
+		}
+		cluster.Meta[0].Start()
+		time.Sleep(10 * time.Second)
+		require.True(t, getConsensusStatus(cluster.Meta[0]).CaughtUp)
 	})
 }
