@@ -78,3 +78,5 @@ func (a *attemptObserver) HandleResult(err error) {
 }
 
 func (a *attemptObserver) HandleStatusChange() { a.call.Wake() }
+
+func (a *attemptObserver) IsRedundant() bool { return a.call.isRedundant.Load() }

@@ -47,6 +47,8 @@ type Call struct {
 	handledCount int
 	// waiter is nil outside Run.
 	waiter atomic.Pointer[progress.Waiter]
+	// isRedundant is set by MarkRedundant.
+	isRedundant atomic.Bool
 
 	mutex    sync.Mutex
 	hasEnded bool
@@ -105,6 +107,9 @@ func (c *Call) Run(ctx context.Context, pool *rpc.Pool, policy Policy) error {
 		waiter.Wait(ctx, c.WakeTime)
 	}
 }
+
+// MarkRedundant lets the pool drop the unsent attempts if they delay other calls. See rpc.RedundancyObserver.
+func (c *Call) MarkRedundant() { c.isRedundant.Store(true) }
 
 // Finish makes Run return err once the policy's method returns.
 func (c *Call) Finish(err error) { c.isFinished, c.err = true, err }

@@ -87,12 +87,13 @@ func (c *clientConn) runTick() (hasReceived bool) {
 	now, conn := time.Now(), c.conn
 	var storage [4]peer.Call
 	actions := c.monitor.RecordTick(now, c.appendMonitoredCallsLocked(storage[:0]))
-	expired := c.updateCallsLocked(now, &actions)
+	expired, dropped := c.updateCallsLocked(now, &actions), c.dropRedundantCallsLocked(now)
 	if c.isTickScheduled = false; actions.NeedsTick {
 		c.scheduleTickLocked()
 	}
 	c.mutex.Unlock()
 
+	c.reportDroppedCalls(dropped)
 	if len(expired) > 0 {
 		c.pool.runCallbacks(func() {
 			for _, call := range expired {

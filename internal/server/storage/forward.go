@@ -3,6 +3,7 @@ package storage
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/blindfs/blindfs/internal/base/failstop"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -58,7 +59,9 @@ type copyCollector struct {
 
 	mutex                      failstop.Mutex // also guards put.response
 	pendingCount, durableCount int
-	isHeld, hasReplied         bool
+	isHeld                     bool
+	// hasReplied is also read without the mutex.
+	hasReplied atomic.Bool
 }
 
 // remoteCopy is one forwarded call.
@@ -90,6 +93,9 @@ func (r *remoteCopy) HandleResult(err error) {
 // HandleStatusChange implements rpc.CallObserver.
 func (*remoteCopy) HandleStatusChange() {}
 
+// IsRedundant implements rpc.RedundancyObserver.
+func (r *remoteCopy) IsRedundant() bool { return r.collector.hasReplied.Load() }
+
 func (c *copyCollector) recordLocalResult(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -105,8 +111,8 @@ func (c *copyCollector) countResult(err error) {
 }
 
 func (c *copyCollector) replyIfComplete() {
-	if !c.hasReplied && !c.isHeld && (c.durableCount >= putQuorumSize || c.pendingCount == 0) {
-		c.hasReplied = true
+	if !c.hasReplied.Load() && !c.isHeld && (c.durableCount >= putQuorumSize || c.pendingCount == 0) {
+		c.hasReplied.Store(true)
 		c.put.call.Reply(&c.put.response, nil)
 	}
 }
