@@ -11,8 +11,8 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/storage"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -67,20 +67,63 @@ func TestTrashIsEvictedBesideMirror(t *testing.T) {
 		require.NoError(t, m.stop())
 
 		index := 0
-		for putFile("/new", index) == nil {
+		err := putFile("/new", index)
+		for ; err == nil; err = putFile("/new", index) {
 			index++
 		}
+		require.ErrorIs(t, err, errcode.NoSpace)
 		time.Sleep(2 * time.Minute)
 		require.Less(t, index, fileCount)
 		require.GreaterOrEqual(t, countEntries(), fileCount-3, "no eviction frees space while the mirror is down")
 
 		m = p.startMirror(east, p.west, mirror.Options{})
 		time.Sleep(time.Minute)
-		var err error
-		for ; index < fileCount && err == nil; index++ {
-			err = putFile("/new", index)
+		for ; index < fileCount; index++ {
+			require.NoError(t, putFile("/new", index))
 		}
-		knownbug.ExpectFailure(t, "site4", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, m.stop())
+	})
+}
+
+func TestEvictionBesideMirrorKeepsWhatVisibleSnapshotRetains(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const retainedCount, evictableCount = 4, 8
+	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
+		ctx, volume, data := t.Context(), p.openDefault(east), make([]byte, 3<<20)
+		putFiles := func(prefix string, fileCount int) error {
+			for index := range fileCount {
+				if _, err := volume.Put(ctx, fmt.Sprint(prefix, index), bytes.NewReader(data), vfs.PutOptions{}); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		removeFiles := func(prefix string, fileCount int) {
+			for index := range fileCount {
+				require.NoError(t, volume.Remove(ctx, fmt.Sprint(prefix, index)))
+			}
+		}
+		m := p.startMirror(east, p.west, mirror.Options{})
+		require.NoError(t, putFiles("/retained", retainedCount))
+		require.NoError(t, volume.CreateSnapshot(ctx, "visible"))
+		require.NoError(t, putFiles("/evictable", evictableCount))
+		p.waitUntilMirrored(p.west)
+		removeFiles("/retained", retainedCount)
+		removeFiles("/evictable", evictableCount)
+		time.Sleep(time.Minute)
+
+		// The writer does not pause, so it has to wait for each eviction and the mirror's next round.
+		require.NoError(t, putFiles("/new", evictableCount))
+		require.ErrorIs(t, putFiles("/excess", 3*evictableCount), errcode.NoSpace)
+		entries, err := volume.ListTrash(ctx)
+		require.NoError(t, err)
+		require.Len(t, entries, retainedCount)
+		for _, entry := range entries {
+			require.Contains(t, entry.Path, "/retained")
+		}
 		require.NoError(t, m.stop())
 	})
 }

@@ -4,6 +4,7 @@ package cluster
 // and tells them whether trash remains. A server that runs out meanwhile delays its puts instead of refusing them.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -45,19 +46,27 @@ func (w *auditWriter) recordTrash(entry *wire.AuditEntry) {
 func (s *service) runTrashEviction(ctx context.Context) {
 	defer s.isTrashEmpty.Store(false)
 	var lastTrashTime time.Time
+	mirrored := mirroredTrash{service: s}
 	for now := range periodic.ImmediateTicks(ctx, trashPollInterval) {
+		var missingCount uint64
+		if current := s.leader.Load(); current != nil {
+			heartbeats, _ := current.copyHeartbeats()
+			missingCount = countMissingBlocks(s.placementMap.Load(), heartbeats)
+		}
 		blockCount := s.config.CountTrashBlocks(ctx)
-		if blockCount > 0 {
+		hasMirror := mirrored.refreshState(now)
+		// The trash that hidden snapshots retain is counted only in a shortage, and assumed until then.
+		if blockCount > 0 || hasMirror && (missingCount == 0 || mirrored.expectsRelease(now)) {
 			lastTrashTime = now
 		}
 		s.isTrashEmpty.Store(now.Sub(lastTrashTime) > trashReleaseDelay)
-		current := s.leader.Load()
-		if blockCount == 0 || current == nil {
+		if missingCount == 0 {
 			continue
 		}
-		heartbeats, _ := current.copyHeartbeats()
-		if missingCount := countMissingBlocks(s.placementMap.Load(), heartbeats); missingCount > 0 {
-			s.evictTrash(ctx, missingCount)
+		if blockCount > 0 {
+			missingCount = s.evictTrash(ctx, missingCount, nil)
+		}
+		if hasEvicted := hasMirror && mirrored.evictBlocks(ctx, missingCount); hasEvicted || blockCount > 0 {
 			lastTrashTime = time.Now()
 			_ = periodic.Sleep(ctx, trashEvictionPause) // The loop ends with ctx.
 		}
@@ -98,30 +107,39 @@ func countMissingBlocks(placementMap *wire.PlacementMap, heartbeats map[string]h
 	return blockCount
 }
 
-// evictTrash frees blockCount blocks, each time from the volume that then has the most.
-func (s *service) evictTrash(ctx context.Context, blockCount uint64) {
+// evictTrash frees blockCount blocks, each time from the volume that then has the most. It returns the number for which no shard
+// has records. If mirrored is not nil, it also evicts the records that only hidden snapshots retain, and reports them to mirrored.
+func (s *service) evictTrash(ctx context.Context, blockCount uint64, mirrored *mirroredTrash) (remainingCount uint64) {
 	callShard := func(index int, blockCount uint64) (*wire.EvictTrashResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, s.config.Router.ExtendTimeout(trashCallTimeout))
 		defer cancel()
-		return routing.Call(ctx, s.config.Router, uint32(index+1), wire.EvictTrash, &wire.EvictTrashRequest{Shard: uint32(index + 1), BlockCount: blockCount})
+		return routing.Call(ctx, s.config.Router, uint32(index+1), wire.EvictTrash, &wire.EvictTrashRequest{Shard: uint32(index + 1), BlockCount: blockCount, IgnoresHiddenSnapshots: mirrored != nil})
 	}
 	for blockCount > 0 {
-		largestCounts := make([]uint64, s.config.Router.GetShardCount())
+		offers := make([]*wire.EvictTrashResponse, s.config.Router.GetShardCount())
 		var calls sync.WaitGroup
-		for index := range largestCounts {
-			calls.Go(func() {
-				response, _ := callShard(index, 0) // A shard that fails has nothing to offer.
-				largestCounts[index] = response.GetLargestBlockCount()
-			})
+		for index := range offers {
+			calls.Go(func() { offers[index], _ = callShard(index, 0) }) // A shard that fails has nothing to offer.
 		}
-		if calls.Wait(); slices.Max(largestCounts) == 0 {
-			return
+		calls.Wait()
+		largest := slices.MaxFunc(offers, func(a, b *wire.EvictTrashResponse) int {
+			return cmp.Compare(a.GetLargestBlockCount(), b.GetLargestBlockCount())
+		})
+		if largest.GetLargestBlockCount() == 0 {
+			return blockCount
 		}
-		response, err := callShard(slices.Index(largestCounts, slices.Max(largestCounts)), blockCount)
+		response, err := callShard(slices.Index(offers, largest), blockCount)
 		if err != nil {
 			s.config.Logger.Warn("eviction from the trash failed", "error", err)
-			return
+			if mirrored != nil {
+				mirrored.recordEviction(largest, min(blockCount, largest.LargestBlockCount), true)
+			}
+			break
+		}
+		if mirrored != nil {
+			mirrored.recordEviction(response, response.FreedBlockCount, false)
 		}
 		blockCount -= min(blockCount, response.FreedBlockCount)
 	}
+	return 0
 }

@@ -162,11 +162,30 @@ func (s *service) evictTrash(ctx context.Context, caller rpc.Peer, request *wire
 	if err != nil || len(trashes) == 0 {
 		return &wire.EvictTrashResponse{}, err
 	}
-	largest := slices.MaxFunc(trashes, func(a, b volumeTrash) int { return cmp.Compare(a.ReclaimableBlockCount, b.ReclaimableBlockCount) })
-	response := &wire.EvictTrashResponse{LargestBlockCount: largest.ReclaimableBlockCount}
-	response.FreedBlockCount, err = s.evictRecords(ctx, largest.volume, reclaimableRecords, 0, min(request.BlockCount, largest.ReclaimableBlockCount), "the storage servers lack space")
+	response, scope := &wire.EvictTrashResponse{}, reclaimableRecords
+	if request.IgnoresHiddenSnapshots {
+		scope = mirroredRecords
+	}
+	for _, trash := range trashes {
+		blockCount := trash.ReclaimableBlockCount
+		if scope == mirroredRecords && blockCount < trash.BlockCount {
+			if err := s.readLocalTrash(trash.volume, func(t treeReader) { blockCount = t.countTrashBlocks(scope) }); err != nil {
+				return nil, err
+			}
+		}
+		if blockCount > response.LargestBlockCount {
+			response.Volume, response.LargestBlockCount = trash.volume, blockCount
+		}
+	}
+	if response.LargestBlockCount == 0 {
+		return response, nil
+	}
+	response.FreedBlockCount, err = s.evictRecords(ctx, response.Volume, scope, 0, min(request.BlockCount, response.LargestBlockCount), "the storage servers lack space")
 	if response.FreedBlockCount > 0 {
 		_ = (&cleaner{service: s, shard: request.Shard}).deliverAllTombstones(ctx) // Puts may be waiting. The next pass repeats a failed delivery.
+	}
+	if err == nil && scope == mirroredRecords {
+		err = s.readLocalTrash(response.Volume, func(t treeReader) { response.NewestSnapshot = t.getNewestSnapshotID() })
 	}
 	return response, err
 }

@@ -165,6 +165,8 @@ const (
 	allRecords recordScope = iota
 	// reclaimableRecords are those of the regular files that no snapshot has.
 	reclaimableRecords
+	// mirroredRecords are those of the regular files that at most hidden snapshots have.
+	mirroredRecords
 )
 
 // selectOldestRecords returns up to wire.MaxPurgedRecords IDs, and stops at the first record that accept refuses.
@@ -172,8 +174,8 @@ const (
 func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept func(record *wire.TrashRecord, blockCount uint64) bool) (ids []uint64, err error) {
 	recordCounts := map[format.FileID]uint32{}
 	var nextID uint64
-	if scope == reclaimableRecords {
-		nextID, err = s.findFirstReclaimableID(volume)
+	if scope != allRecords {
+		nextID, err = s.findFirstReclaimableID(volume, scope)
 	}
 	for more := true; more && err == nil && len(ids) < wire.MaxPurgedRecords; {
 		err = s.readLocalTrash(volume, func(t treeReader) {
@@ -181,7 +183,7 @@ func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept f
 			more = len(records) == viewsPerLock
 			for _, record := range records {
 				file, blockCount := format.FileID(record.Child), uint64(0)
-				if nextID = record.Id + 1; scope == reclaimableRecords && !t.canFreeBlocks(file) {
+				if nextID = record.Id + 1; scope != allRecords && !t.canFreeBlocks(file, scope) {
 					continue
 				}
 				recordCounts[file]++

@@ -43,10 +43,27 @@ func (t treeReader) getNewestSnapshotID() uint64 {
 	return fence.GetNewestID()
 }
 
-// canFreeBlocks reports whether an inode that exists is a regular file that no snapshot has. The record of a directory frees
+// getNewestRetainingID returns the newest snapshot that excludes the files that it has from scope.
+func (t treeReader) getNewestRetainingID(scope recordScope) uint64 {
+	if scope == mirroredRecords {
+		return snapshot.FindNewestVisible(t.reader, uint64(t.volume))
+	}
+	return t.getNewestSnapshotID()
+}
+
+// countTrashBlocks returns the blocks of the trashed inodes in scope, which is not allRecords.
+func (t treeReader) countTrashBlocks(scope recordScope) (blockCount uint64) {
+	t.reader.Scan(t.encodeTrashSnapshotKey(t.getNewestRetainingID(scope)), kv.GetPrefixEnd(encodeVolumePrefix(prefixTrashSnapshot, uint64(t.volume))), func(_, value []byte) bool {
+		blockCount += binary.BigEndian.Uint64(value)
+		return true
+	})
+	return blockCount
+}
+
+// canFreeBlocks reports whether an inode that exists is a regular file in scope. The record of a directory frees
 // nothing, and its entries need it for their paths.
-func (t treeReader) canFreeBlocks(file format.FileID) bool {
-	newestID := t.getNewestSnapshotID()
+func (t treeReader) canFreeBlocks(file format.FileID, scope recordScope) bool {
+	newestID := t.getNewestRetainingID(scope)
 	return t.findInode(file).GetType() == wire.Inode_FILE &&
 		(newestID == 0 || snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) >= newestID)
 }
@@ -74,11 +91,8 @@ func (t treeWriter) setReclaimableBlockCount(summary *wire.TrashSummary, blockCo
 
 // RecountReclaimableTrash must follow each change of a volume's snapshots. It writes nothing if the trash has no blocks.
 func RecountReclaimableTrash(tx kv.Writer, volume format.VolumeID) {
-	t, blockCount := newTreeWriter(tx, volume, consensus.Entry{}), uint64(0)
-	tx.Scan(t.encodeTrashSnapshotKey(t.getNewestSnapshotID()), kv.GetPrefixEnd(encodeVolumePrefix(prefixTrashSnapshot, uint64(volume))), func(_, value []byte) bool {
-		blockCount += binary.BigEndian.Uint64(value)
-		return true
-	})
+	t := newTreeWriter(tx, volume, consensus.Entry{})
+	blockCount := t.countTrashBlocks(reclaimableRecords)
 	if summary := t.loadTrashSummary(); summary.ReclaimableBlockCount != blockCount {
 		t.setReclaimableBlockCount(summary, blockCount)
 		t.storeTrashSummary(summary)
@@ -88,20 +102,26 @@ func RecountReclaimableTrash(tx kv.Writer, volume format.VolumeID) {
 // retainedRange says that no record below endID can free blocks.
 type retainedRange struct{ snapshotID, endID uint64 }
 
+type retainedRangeKey struct {
+	volume uint64
+	scope  recordScope
+}
+
 // findFirstReclaimableID returns a lower bound of the IDs of the records that can free blocks. It continues the
 // search of the previous call, so that a long one that outlasts its request is not repeated.
-func (s *service) findFirstReclaimableID(volume uint64) (_ uint64, err error) {
-	stored, _ := s.retainedRanges.Load(volume)
+func (s *service) findFirstReclaimableID(volume uint64, scope recordScope) (_ uint64, err error) {
+	key := retainedRangeKey{volume, scope}
+	stored, _ := s.retainedRanges.Load(key)
 	retained, _ := stored.(retainedRange)
-	for more := true; more && err == nil; s.retainedRanges.Store(volume, retained) {
+	for more := true; more && err == nil; s.retainedRanges.Store(key, retained) {
 		err = s.readLocalTrash(volume, func(t treeReader) {
-			if newestID := t.getNewestSnapshotID(); newestID != retained.snapshotID {
+			if newestID := t.getNewestRetainingID(scope); newestID != retained.snapshotID {
 				retained = retainedRange{snapshotID: newestID}
 			}
 			records := t.scanTrash(max(retained.endID, t.loadTrashSummary().FirstId), viewsPerLock)
 			more = len(records) == viewsPerLock
 			for _, record := range records {
-				if t.canFreeBlocks(format.FileID(record.Child)) {
+				if t.canFreeBlocks(format.FileID(record.Child), scope) {
 					more = false
 					return
 				}

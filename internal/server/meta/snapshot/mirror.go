@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -25,6 +26,16 @@ func ListChanged(reader kv.Reader, after uint64, limit int) (snapshots []*wire.S
 		return len(snapshots) < limit
 	})
 	return snapshots
+}
+
+// FindNewestVisible returns the newest snapshot of volume that is not hidden, or 0.
+func FindNewestVisible(reader kv.Reader, volume uint64) uint64 {
+	for _, id := range slices.Backward(loadIDs(reader, volume)) {
+		if !format.IsHiddenSnapshot(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // IsPast reports whether the shard has cut or dropped the snapshot id, or a later one.
