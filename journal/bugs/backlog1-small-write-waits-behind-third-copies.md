@@ -8,7 +8,7 @@
 by bytes (32 MiB). Once the slow server was needed for a quorum, each call waited for all of them. A forwarder's queue had the same fault.
 
 **Fix.** A call is redundant once its put has returned, or its forwarder has replied. When another call on the connection is 1 s old, the unsent
-redundant requests ahead of it are dropped (`rpc/redundant.go`). Repair supplies those copies, as it does after a full queue. The check runs in the
+redundant requests ahead of it are dropped, as are those that have timed out (`rpc/redundant.go`). Repair supplies those copies, as it does after a full queue. The check runs in the
 connection's tick, and a queue that delays nobody is delivered as before.
 
 **Options not taken.** A limit on the queue's age at admission does not bound a burst, which fills 32 MiB before anything is old. Letting small frames

@@ -25,6 +25,7 @@ func (call *pendingCall) isRedundant() bool {
 }
 
 // dropRedundantCallsLocked unregisters the unsent redundant calls that precede another call of at least maxRedundantDelay's age.
+// It then also drops the requests of calls that have ended, which a server could refuse just as well.
 func (c *clientConn) dropRedundantCallsLocked(now time.Time) (dropped []CallObserver) {
 	if c.sender.queuedBytes.Load() == 0 {
 		return nil
@@ -40,7 +41,10 @@ func (c *clientConn) dropRedundantCallsLocked(now time.Time) (dropped []CallObse
 	}
 	c.sender.dropRequests(func(callID uint64) bool {
 		call := c.calls.findCall(callID)
-		if call == nil || call.monitored.SendTime.After(delayedSendTime) || !call.isRedundant() {
+		if call == nil {
+			return callID != oneWayCallID // The call has timed out or was canceled.
+		}
+		if call.monitored.SendTime.After(delayedSendTime) || !call.isRedundant() {
 			return false
 		}
 		dropped = append(dropped, call.observer)

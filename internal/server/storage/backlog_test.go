@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 
 // The copies that s0 forwards to s2 fall behind, and s1 then fails. Repair supplies those that were dropped.
 func TestForwardedPutDoesNotWaitForThirdCopies(t *testing.T) {
-	runCluster(t, 3, disableEviction, func(c *testCluster) {
+	configure := func(c *testCluster) {
+		disableEviction(c)
+		c.storageConfig.CallTimeout = time.Minute
+	}
+	runCluster(t, 3, configure, func(c *testCluster) {
 		const fragmentCount = 15
 		file := c.createFile(1)
 		c.waitUntilHealthy()
@@ -24,12 +29,14 @@ func TestForwardedPutDoesNotWaitForThirdCopies(t *testing.T) {
 			for _, name := range []string{"s1", "s2"} {
 				key, err := wire.GetReceiptKey.Call(c.newContext(), c.pool, name+":1", &wire.ReceiptKeyRequest{})
 				require.NoError(c, err)
-				put.Forwards = append(put.Forwards, &wire.PutForward{Server: name, Authenticator: receipt.Key(key.Key).ComputeAuthenticator(receipt.HashPut(receipt.CopyPut(put)))})
+				put.Forwards = append(put.Forwards, &wire.PutForward{Server: name, Authenticator: receipt.Key(key.Key).Expand().AuthenticatePut(put)})
 			}
 			if blockCount == 1 {
 				c.crashServer("s1")
 			}
-			c.putOn(put, "s0")
+			response, err := wire.Put.Call(c.newContext(), c.pool, "s0:1", put)
+			require.NoError(c, err)
+			require.True(c, slices.ContainsFunc(response.Forwards, func(result *wire.ForwardResult) bool { return len(result.Receipt) > 0 }), "no peer has a copy")
 			require.NoError(c, c.commitPut(put))
 		}
 		for index := range uint64(fragmentCount) {
