@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 var setUIDChange = namespace.AttributeChange{Mode: new(fs.ModeSetuid | 0o755)}
@@ -65,6 +66,7 @@ func TestWriteClearsSetIDOfChmodThatSpansUpgrade(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		synctest.Wait()
 		maxLevel = format.CurrentFeatureLevel
+		cluster.Net.SetFaults(simnet.Faults{}) // The network's mutex orders that write before the read that follows the leader's next poll.
 		time.Sleep(300 * time.Millisecond)
 		writer := vfs.NewInodes(cluster.OpenVolume("writer"))
 		info, err = writer.Stat(ctx, info.ID)
