@@ -71,7 +71,7 @@ func ConfirmVolume(ctx context.Context, c *client.Client, name string) (isWritab
 		record, _ := chain.DecodeRecord(signed)
 		return record.GetSiteEpoch() >= config.Trust.Promotion.SiteEpoch && bytes.Equal(record.Signer, ownKey[:])
 	})
-	if len(volume.Grant) > 0 && !volume.NeedsPrivateEpochs && (!isMarked || volume.IsKeyRetired) {
+	if len(volume.Grant) > 0 && !volume.NeedsPrivateEpochs && (!isMarked || volume.IsKeyRetired || volume.NeedsReview) {
 		if err := c.RotateKey(ctx, name); !errors.Is(err, errcode.PermissionDenied) {
 			return err == nil, err
 		}
