@@ -15,7 +15,7 @@ holds. `admin` and one enrolled person connect with administrators' certificates
 
 The seed determines the commands and faults, but not the keys or the order of goroutines. CI runs 3 seeds of 40 commands; `-seeds`, `-first-seed` and `-commands` run more.
 
-It found [model1](bugs/model1-sync-ends-locks-of-moved-person.md) and [model2](bugs/model2-role-change-fails-at-failover.md).
+About 190 seeds of 50 to 70 commands have run outside CI, 45 of them after the last fix. It found [model1](bugs/model1-sync-ends-locks-of-moved-person.md) and [model2](bugs/model2-role-change-fails-at-failover.md).
 
 **A wrong check.** The first version counted every grant that a server had received. It failed for a `group add` by a walled administrator, which the handler refuses before the log.
 
