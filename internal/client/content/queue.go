@@ -93,7 +93,7 @@ func (t *transaction) newSubmission(combinerID uint64) *wire.SubmitRequest {
 	request.MayYield, request.LeaseHolderId = t.canYield(), f.store.leases.GetHolderID()
 	request.CanProbeStorage = request.Relay == wire.RelayMode_RELAY_NONE || t.hasRelayFailed ||
 		slices.ContainsFunc(t.mutations, func(m mutation) bool { return len(m.data) > format.MaxRelayBlocks*format.BlockSize })
-	if len(t.mutations) != 1 || !t.mutations[0].isQueueable() || t.isCombiningDisabled || t.checks.rangeGuard != nil || t.checks.trashVersion != nil {
+	if len(t.mutations) != 1 || !t.mutations[0].isQueueable() || t.isCombiningDisabled || t.checks.rangeGuard != nil || t.checks.trashVersion != nil || t.checks.isTrashCopy {
 		return request
 	}
 	if request.Queued.CopyNumber = uint32(t.disclosures.count); t.disclosures.canSealCopy() || t.hasStaleCopy(combinerID) {

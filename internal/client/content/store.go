@@ -65,6 +65,8 @@ type mutationChecks struct {
 	modeGuard    ModeGuard
 	rangeGuard   RangeGuard
 	trashVersion []byte
+	// isTrashCopy is set by MarkTrashCopy.
+	isTrashCopy bool
 	// isBuffered is set by MarkBuffered.
 	isBuffered bool
 }

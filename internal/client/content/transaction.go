@@ -281,6 +281,7 @@ func (t *transaction) buildDraft(keys *session.FileKeys, start *base, queued []m
 	request.ExpectedGeneration, request.ExpectedFreezes = t.condition.plaintextGeneration, t.expectedFreezes
 	request.AllowOwnChanges = t.condition.allowsOwnChanges && t.file.Volume.Client.HasCachedMetaFeatureLevel(format.FeatureLevel3)
 	request.RequiredGeneration, request.TrashVersion = t.requiredGeneration, t.checks.trashVersion
+	request.AllowTrashed = t.checks.isTrashCopy
 	for index, m := range t.mutations {
 		offset, err := d.apply(m)
 		if err != nil {

@@ -28,6 +28,14 @@ func (s *Store) RequireTrashVersion(versionID format.FileID) *Store {
 	return &derived
 }
 
+// MarkTrashCopy returns a handle that creates and writes contents outside the quota, for a file that is to replace a trash
+// version. It needs the administrator role.
+func (s *Store) MarkTrashCopy() *Store {
+	derived := *s
+	derived.checks.isTrashCopy = true
+	return &derived
+}
+
 // OpenTrashVersion authenticates sealed, the state of versionID, as that of the file id at minGeneration or later. The result
 // needs no closing. Its reads fail with FileDeleted once the version is erased.
 func (s *Store) OpenTrashVersion(ctx context.Context, id, versionID format.FileID, minGeneration uint64, sealed *wire.FileState) (*Pin, error) {

@@ -89,7 +89,7 @@ func (r rekeyer) runPass(ctx context.Context) error {
 	}
 	// This comes last, because an entry keeps its sealed name on the way into the trash, but not on the way out.
 	err = r.visitTrashPages(ctx, 0, math.MaxUint64, func(page *wire.ListTrashResponse) error {
-		for index, record := range page.Records { // One at a time, because each copy needs room in the quota.
+		for index, record := range page.Records { // One at a time, because each copy needs space.
 			if err := deferDamage(r.resealTrashVersion(ctx, record, page.Views[index])); err != nil {
 				return err
 			}

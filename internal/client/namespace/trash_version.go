@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/content"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -44,7 +43,7 @@ func (t *Tree) AddTrashVersion(ctx context.Context, parent format.FileID, name s
 			return nil, content.ErrNameChanged
 		case errors.Is(err, errcode.OutcomeUnknown):
 			return nil, errcode.New(errcode.Unavailable, "the old contents may not be in the trash, so the file is unchanged: %v", err)
-		case !errors.Is(err, errCreatorReplaced):
+		case !errors.Is(err, errCreatorReplaced) && !errors.Is(err, errContentsKeyRetired):
 			return nil, err
 		}
 	}
@@ -80,6 +79,7 @@ func (t *Tree) attemptTrashVersion(ctx context.Context, entry entryName, id, ver
 			t.discardContents(versionID, client.GetLastSessionID())
 		}
 	}()
+	keyEpoch := t.volume.Keys().Epoch()
 	contents, err := t.contents.CreateTrashVersion(ctx, id, versionID)
 	if err != nil {
 		return err
@@ -95,6 +95,9 @@ func (t *Tree) attemptTrashVersion(ctx context.Context, entry entryName, id, ver
 	_, err = t.changeNamespace(ctx, func(ctx context.Context, keys *seal.Keys, request *wire.ChangeNamespaceRequest) (err error) {
 		if request.Operation.Session != sessionID {
 			return errCreatorReplaced
+		}
+		if keys.Epoch() > keyEpoch {
+			return errContentsKeyRetired
 		}
 		create := &wire.ChangeNamespaceRequest_Create{
 			File: versionID[:], Type: wire.Inode_FILE, VersionOf: id[:], SealedName: entry.buildValue(keys, versionID).SealedName,
@@ -178,10 +181,9 @@ func (r rekeyer) resealTrashVersion(ctx context.Context, sealed *wire.TrashRecor
 		replace := func(t *Tree, id format.FileID) error {
 			return t.storeTrashName(ctx, record.ID, entryName{record.Parent, record.Name}, id)
 		}
-		// The previous copy may have yet to leave the quota.
-		if err = r.copyTrashVersion(ctx, record, replace); errors.Is(err, errcode.NoSpace) && periodic.Sleep(ctx, TrashNoticeDelay) == nil {
-			err = r.copyTrashVersion(ctx, record, replace)
-		}
+		copier := *r.Tree
+		copier.contents = r.contents.MarkTrashCopy()
+		err = copier.copyTrashVersion(ctx, record, replace)
 	}
 	switch {
 	case errors.Is(err, errcode.FileDeleted) && ctx.Err() == nil: // It was erased meanwhile.

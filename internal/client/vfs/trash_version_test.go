@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -275,7 +276,7 @@ func TestRekeyReplacesTrashVersionsByCopies(t *testing.T) {
 	runVersionTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
 		createContents := func(index int) string { return strings.Repeat(fmt.Sprint(index), 9*format.BlockSize+1) }
 		f.putFile("/brief", createContents(0))
-		f.setQuota(25) // It has room for one copy.
+		f.setQuota(10) // It has no room for a copy.
 		f.saveInPlace("/brief", createContents(1))
 		f.rotateKey()
 		f.saveInPlace("/brief", createContents(2))
@@ -294,6 +295,30 @@ func TestRekeyReplacesTrashVersionsByCopies(t *testing.T) {
 			require.NoError(t, err)
 			requireContents(t, f.Volume, result.Path, createContents(2-index))
 		}
+	})
+}
+
+func TestTrashVersionThatSpansRekeyHasNoRetiredBlocks(t *testing.T) {
+	var beforeCreation atomic.Pointer[func()]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if change, isChange := request.(*wire.ChangeNamespaceRequest); isChange && len(change.GetCreate().GetVersionOf()) > 0 && beforeCreation.Load() != nil {
+			(*beforeCreation.Load())()
+		}
+	}
+	runVersionTest(t, simcluster.Options{Observe: observe}, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", "text")
+		saver, resumed := openSimulatedVolume(t, f.cluster, "saver"), make(chan struct{})
+		resume, expected := sync.OnceFunc(func() { close(resumed) }), requireStat(t, saver, "/brief")
+		defer resume()
+		beforeCreation.Store(new(func() { <-resumed }))
+		result := startCall(func() error { return saver.AddTrashVersion(t.Context(), "/brief", expected) })
+		time.Sleep(100 * time.Millisecond)
+		f.rotateKey()
+		_, err := f.tree.Rekey(t.Context(), new(namespace.RekeyProgress))
+		resume()
+		require.NoError(t, errors.Join(err, <-result))
+		require.Len(t, f.listEntries(), 1)
+		require.EqualValues(t, 1, f.countReferencedBlocks(), "the version shares the resealed block")
 	})
 }
 

@@ -100,7 +100,7 @@ func (e *editor) openForCommit(request *wire.CommitRequest) error {
 		return errcode.New(errcode.Exists, "file ID %s is in use", e.key.File)
 	}
 	e.record.State = new(wire.FileState)
-	e.record.Creator = request.Operation.Session
+	e.record.Creator, e.record.IsTrashed = request.Operation.Session, isTrashCopyCommit(request)
 	return nil
 }
 

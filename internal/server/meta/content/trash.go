@@ -45,7 +45,16 @@ func (b *Batch) MarkTrash(command *wire.MarkTrashCommand) error {
 	return nil
 }
 
+// isTrashCopyCommit reports whether an administrator's commit writes the copy of a trash version, which is trashed from its
+// creation on. The leader sets OmitRetainedBlocks from feature level 4 on.
+func isTrashCopyCommit(request *wire.CommitRequest) bool {
+	return request.AllowTrashed && !request.Reseal && request.OmitRetainedBlocks
+}
+
 func (f *file) checkNotTrashed(request *wire.CommitRequest) error {
+	if isTrashCopyCommit(request) && f.record.Creator == request.Operation.Session && f.record.TrashVersion == 0 && len(f.record.VersionOf) == 0 {
+		return nil
+	}
 	if f.record.IsTrashed && (!request.Reseal || !request.AllowTrashed || len(f.record.VersionOf) > 0) {
 		return errcode.New(errcode.FileDeleted, "file %s is in the trash of volume %#x", f.key.File, f.key.Volume)
 	}

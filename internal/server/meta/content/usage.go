@@ -70,6 +70,9 @@ func (b *Batch) CommitWithinLimit(command *wire.LimitedCommitCommand) (*wire.Com
 }
 
 func (e *editor) checkQuota(growth uint64) error {
+	if e.record.IsTrashed {
+		return nil
+	}
 	command := e.batch.limited
 	if command == nil || growth == 0 {
 		return nil

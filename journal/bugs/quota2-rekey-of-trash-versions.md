@@ -1,0 +1,12 @@
+# quota2, rekey1: `volume rekey` and trash versions
+
+**Found by** a model testing the third fix of [win8](win8-put-in-place-bypasses-trash.md) on real processes. No release has these bugs.
+
+**quota2.** The rekey's copies of the versions counted against the quota. So it failed for a large version, and many small ones took the quota of other writers.
+The contents of such a copy are now trashed from their creation on, which only an administrator may request.
+
+**rekey1.** A rekey could run between a version's pin and the creation of its inode, and miss it. The client now starts again if a key epoch has started since the pin, as for any new file.
+
+**Remaining.** That needs the rotation within the same pause. A rekey for an earlier rotation can still miss the version, if all of it runs between those two requests. A second rekey reseals it.
+
+**Tests.** `TestRekeyReplacesTrashVersionsByCopies` now has a full quota. `TestTrashVersionThatSpansRekeyHasNoRetiredBlocks` is new.
