@@ -18,3 +18,5 @@ leaves the leaver's device, or breaks the rule that one person's removal affects
 **Cost.** Scripts that disable an administrator who has invited others get exit code 1.
 
 **Tests.** `disable.txtar`. `TestDisablingCoversDeviceApprovedUnderOtherName` and `TestWallCoversDeviceApprovedUnderOtherName` are expected to fail.
+
+**Also open (wall4).** The commands name only the devices that the person has approved directly. If one of those administers the volume and has approved another, that one is not named. It has no test.

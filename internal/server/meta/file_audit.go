@@ -86,6 +86,9 @@ func (s *Server) handleReadFileAudit(ctx context.Context, _ rpc.Peer, request *w
 }
 
 func (s *Server) handleListAuditedNames(ctx context.Context, _ rpc.Peer, request *wire.ListAuditedNamesRequest) (*wire.ListAuditedNamesResponse, error) {
+	if s.findPairedSite() != nil { // A failback can drop the new epoch, and no backup has these names.
+		return &wire.ListAuditedNamesResponse{}, nil
+	}
 	return serveRead(ctx, s.getVolumeShard(request.Volume), request, fileaudit.ListNames)
 }
 
