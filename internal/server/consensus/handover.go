@@ -68,7 +68,7 @@ type leaderHealth struct {
 	// writeAge is that of the oldest pending write.
 	writeAge  uint64
 	tickDelay time.Duration
-	// hasLastingDelay is set if tickDelay is not that of a short pause or of a burst of new connections.
+	// hasLastingDelay is set if tickDelay is not that of a short pause.
 	hasLastingDelay bool
 	// staleTicks counts the consecutive ticks without a current replica of group 0. hasFirstGroupLeader says that group has one.
 	staleTicks          uint64

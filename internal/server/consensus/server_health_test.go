@@ -23,8 +23,8 @@ func TestLeaderWithLateTicksHandsOverOnlyIfThatLasts(t *testing.T) {
 		{"short pause", 400 * time.Millisecond, 0, false},
 		{"starved", 1200 * time.Millisecond, 0, true},
 		{"starved beside few connections", 1200 * time.Millisecond, 5, true},
-		{"burst of connections", 5 * time.Second, 20, false},
-		{"constant connections", 11 * time.Second, 15, true},
+		{"short pause beside many connections", 400 * time.Millisecond, 20, false},
+		{"starved beside many connections", 1200 * time.Millisecond, 20, true},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			runCluster(t, clusterOptions{serverCount: 3}, func(t *testing.T, c *testCluster) {
