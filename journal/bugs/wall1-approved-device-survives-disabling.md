@@ -19,4 +19,5 @@ leaves the leaver's device, or breaks the rule that one person's removal affects
 
 **Tests.** `disable.txtar`. `TestDisablingCoversDeviceApprovedUnderOtherName` and `TestWallCoversDeviceApprovedUnderOtherName` are expected to fail.
 
-**Also open (wall4).** The commands name only the devices that the person has approved directly. If one of those administers the volume and has approved another, that one is not named. It has no test.
+**wall4,** found by a model testing that change: the commands named only the devices that the person had approved directly. They now follow the approvals of each named administrator (`TestIndirectlyApprovedDevicesAreListed`).
+A chain through one that has since been revoked or demoted is still not followed.

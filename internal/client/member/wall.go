@@ -49,17 +49,27 @@ func (m *Manager) Deny(ctx context.Context, volume, name string) (administeredGr
 	return administeredGroups, err
 }
 
-// ListDevicesApprovedBy returns the invited devices of a volume that the member called name has approved, other than the
-// caller's. That member chose their keys, so may hold them.
+// ListDevicesApprovedBy returns the invited devices of a volume that the member called name has approved, directly or
+// through such devices, other than the caller's. That member chose their keys, so may hold them.
 func (m *Manager) ListDevicesApprovedBy(ctx context.Context, volume, name string) (approved []keyring.Device, err error) {
 	err = m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
 		current, devices, err := m.listDevices(ctx, volume, known, false)
-		if err == nil {
-			approved = slices.DeleteFunc(current.SelectApprovedBy(devices, name), func(d keyring.Device) bool {
-				return d.IsPerson || d.IsGroup || d.IsDisabled || m.isOwnAdministrator(d)
-			})
+		if err != nil {
+			return err
 		}
-		return err
+		approved = nil
+		for approvers := []string{name}; len(approvers) > 0; approvers = approvers[1:] {
+			for _, device := range current.SelectApprovedBy(devices, approvers[0]) {
+				isListed := slices.ContainsFunc(approved, func(other keyring.Device) bool { return other.Key == device.Key })
+				if isListed || device.IsPerson || device.IsGroup || device.IsDisabled || m.isOwnAdministrator(device) {
+					continue
+				}
+				if approved = append(approved, device); device.Role == wire.Role_ADMIN {
+					approvers = append(approvers, device.MemberName)
+				}
+			}
+		}
+		return nil
 	})
 	return approved, err
 }

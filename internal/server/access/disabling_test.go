@@ -437,6 +437,21 @@ func TestWallCoversDeviceApprovedUnderOtherName(t *testing.T) {
 	})
 }
 
+func TestIndirectlyApprovedDevicesAreListed(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		scanner, _ := f.cluster.AddMember(f.inviteAndEnrol("olga", wire.Role_ADMIN), volumeName, "scanner", wire.Role_ADMIN)
+		f.cluster.AddMember(scanner, volumeName, "printer", wire.Role_READER)
+		f.cluster.AddMember(f.administrator, volumeName, "unrelated", wire.Role_READER)
+		approved, err := f.administrator.ListDevicesApprovedBy(f.Context(), volumeName, "olga")
+		require.NoError(f, err)
+		var names []string
+		for _, device := range approved {
+			names = append(names, device.MemberName)
+		}
+		require.ElementsMatch(f, []string{"scanner", "printer"}, names)
+	})
+}
+
 func TestFalseRenewalLocksNobodyOut(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator := cluster.Dial("first", nil)
