@@ -16,3 +16,5 @@ Found by a model testing the operator's tools, with a temporary second standby.
   The exception then covered site30 too, whose script still failed. It now holds only if the primary has not trimmed its catalog log past the standby's cursor. A detach does that, and from feature level 4 on also passes a cursor from lost commits.
 - **Cost:** a failback after a planned switch and a detach keeps `unmirrored-N` snapshots, and needs `--backup-dir` for volumes that were purged meanwhile.
 - **Tests:** the four in `admin/mirror/third_site_test.go`, and `TestRefusedMirrorDoesNotUndoDetachAfterForceRejoin`.
+
+2,000 seeds of `TestRandomHistories` passed at 0dd9df21, which still had site26 and site28. That test had no third site, and no detach beside a running mirror.

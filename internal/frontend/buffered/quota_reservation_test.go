@@ -125,6 +125,13 @@ func TestReservationIsReleased(t *testing.T) {
 	for name, release := range map[string]func(*fixture){
 		"idle":          func(*fixture) { time.Sleep(maxBatchAge) },
 		"ended session": func(f *fixture) { f.cluster.Net.Isolate(localHost); time.Sleep(2 * timing.SessionTimeout) },
+		"deleted volume": func(f *fixture) {
+			administrator := f.cluster.Dial("deleter", nil)
+			require.NoError(f, administrator.DeleteVolume(f.Context(), simcluster.VolumeName))
+			time.Sleep(maxBatchAge)
+			require.NoError(f, administrator.UndeleteVolume(f.Context(), simcluster.VolumeName))
+			time.Sleep(maxBatchAge)
+		},
 		"low space": func(f *fixture) {
 			f.volume.CountExtension(f.Context(), 0, largeQuotaBlocks*format.BlockSize)()
 		},

@@ -284,7 +284,7 @@ func TestEveryMethodEnforcesVolumeState(t *testing.T) {
 				for _, p := range listProbes(volume.Id) {
 					if p.lowest >= reader {
 						isAdmitted := state == "deleted" && (index == ownerIndex && slices.Contains(revocationMethods, p.methodName) || index != revokedIndex && p.methodName == "AddGrants")
-						if p.isLockRelease {
+						if p.isRelease {
 							isAdmitted = state == "deleted" && reader+level(index-1) >= p.lowest // Members 1 to 3 are in the order of the levels.
 						}
 						err := p.send(c, c.session)

@@ -110,12 +110,23 @@ func TestRestoredVolumeNamesGroupKeyThatIsMissing(t *testing.T) {
 }
 
 func TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember(t *testing.T) {
+	checkRestoreWithNewerDevice(t, false)
+}
+
+func TestRestoreAdmitsOrNamesReplacementOfDevice(t *testing.T) { checkRestoreWithNewerDevice(t, true) }
+
+// checkRestoreWithNewerDevice disables the device that the backup has if isReplacement is set.
+func checkRestoreWithNewerDevice(t *testing.T, isReplacement bool) {
 	runWithFirm(t, func(f *firm) {
 		ctx := f.Context()
 		require.NoError(f, f.administrator.CreateVolume(ctx, matterName))
 		require.NoError(f, f.administrator.GrantPerson(ctx, matterName, "bob", wire.Role_WRITER))
 		stream := bytes.NewReader(f.writeBackup(matterName))
 		desktop, _ := f.cluster.AddPersonDevice(f.bob, "bob", "desktop")
+		if isReplacement {
+			_, err := f.administrator.Disable(ctx, "bob", member.DisableOptions{Device: f.bob.Config().Identity.Fingerprint().String(), KeptDevices: []string{"desktop"}})
+			require.NoError(f, err)
+		}
 		f.openMatter(desktop)
 		var people bytes.Buffer
 		_, err := backup.WritePeople(ctx, f.operator, &people)
@@ -135,15 +146,24 @@ func TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember(t *testing.T) {
 			require.NoError(f, err)
 		}
 		confirmErr := backup.ConfirmMembers(ctx, administrator, matterName, func([]*wire.Approval) error { return nil })
-		f.openMatter(dialTarget("bob", f.bob))
+		if !isReplacement {
+			f.openMatter(dialTarget("bob", f.bob))
+		}
 
 		rows, err := member.ParseDirectory(strings.NewReader("person,group\nbob,team"))
 		require.NoError(f, err)
 		_, remainder, err := administrator.PlanSync(ctx, rows, member.SyncOptions{})
 		require.NoError(f, err)
 		_, openErr := dialTarget("desktop", desktop).OpenVolume(ctx, matterName)
-		if openErr != nil {
-			require.ErrorContains(f, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
+		check := func(t require.TestingT) {
+			if openErr != nil {
+				require.ErrorContains(t, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
+			}
+		}
+		if isReplacement {
+			knownbug.ExpectFailure(f, "confirm3", check)
+		} else {
+			check(f)
 		}
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -226,6 +227,26 @@ func TestRemovalFromGroupEndsOnlyLocksInLostVolumes(t *testing.T) {
 		conflict, err = openVolume(f.T, f.alice).SetLock(ctx, file, exclusive)
 		require.NoError(f, err)
 		require.Nil(f, conflict)
+	})
+}
+
+func TestIdleReservationOfQuotaEndsNoLock(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
+		matterFile := f.createMatter(wire.Role_WRITER)
+		require.NoError(f, f.alice.GrantPerson(ctx, matterName, "bob", wire.Role_WRITER))
+		file := createFile(f.T, openVolume(f.T, f.alice), "brief", nil)
+		_, err := f.openMatter(f.bob).SetLock(ctx, matterFile, exclusive)
+		require.NoError(f, err)
+		lostVolume := openVolume(f.T, f.bob)
+		require.True(f, lostVolume.ClaimQuota(ctx, file, 1))
+		lostVolume.FinishQuotaClaim(file, 1)
+
+		require.NoError(f, f.administrator.RemoveFromGroup(ctx, groupName, []string{"bob"}))
+		time.Sleep(sessionEndDelay)
+		conflict, err := f.openMatter(f.alice).SetLock(ctx, matterFile, exclusive)
+		require.NoError(f, err)
+		knownbug.ExpectFailure(f, "wall5", func(t require.TestingT) { require.NotNil(t, conflict) })
 	})
 }
 

@@ -301,7 +301,9 @@ func listRules() []rule {
 		}),
 		newRule(wire.ReserveQuota, func(r *wire.ReserveQuotaRequest) Requirement {
 			if r.BlockCount == 0 {
-				return RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).markRelease()
+				requirement := RequireRole(reader, r.Volume).WithSession(r.Operation.GetSession()).markRelease()
+				requirement.AllowsDeletedVolume = true // The record would return with an undeletion.
+				return requirement
 			}
 			return RequireRole(writer, r.Volume).WithSession(r.Operation.GetSession())
 		}),

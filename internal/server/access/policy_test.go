@@ -74,8 +74,13 @@ type probe struct {
 	// usesSession is set if the request names a session, which must be the caller's.
 	usesSession bool
 	send        func(c *caller, session uint64) error
-	// isLockRelease is set for an UpdateLocks without locks, which a deleted volume admits.
-	isLockRelease bool
+	// isRelease is set for an UpdateLocks without locks and a ReserveQuota without blocks, which a deleted volume admits.
+	isRelease bool
+}
+
+func (p probe) markRelease() probe {
+	p.isRelease = true
+	return p
 }
 
 func newProbe[Request, Response any](method *rpc.Method[Request, Response], lowest level, request *Request) probe {
@@ -99,11 +104,9 @@ func newSessionProbe[Request, Response any](method *rpc.Method[Request, Response
 }
 
 func newLockReleaseProbe(lowest level, volume uint64, freeze bool) probe {
-	p := newSessionProbe(wire.UpdateLocks, lowest, func(id *wire.OperationID) *wire.UpdateLocksRequest {
+	return newSessionProbe(wire.UpdateLocks, lowest, func(id *wire.OperationID) *wire.UpdateLocksRequest {
 		return &wire.UpdateLocksRequest{Volume: volume, Operation: id, Freeze: freeze}
-	})
-	p.isLockRelease = true
-	return p
+	}).markRelease()
 }
 
 // signStatement returns an expired offer, or an enrolment without a recipient.
@@ -236,7 +239,7 @@ func listProbes(volume uint64) []probe {
 		}),
 		newSessionProbe(wire.ReserveQuota, reader, func(id operation) *wire.ReserveQuotaRequest {
 			return &wire.ReserveQuotaRequest{Volume: volume, Operation: id}
-		}),
+		}).markRelease(),
 		newLockReleaseProbe(reader, volume, false),
 		newLockReleaseProbe(writer, volume, true),
 		newSessionProbe(wire.UpdateLocks, reader, func(id operation) *wire.UpdateLocksRequest {

@@ -99,7 +99,7 @@ func TestEveryMethodEnforcesRoleInDeletedVolume(t *testing.T) {
 		require.NoError(t, administrator.DeleteVolume(t.Context(), volumeName))
 		for _, p := range probes {
 			expected, isException := exceptions[p.methodName]
-			if !p.needsRole() || p.isLockRelease {
+			if !p.needsRole() || p.isRelease {
 				expected = p.lowest
 			} else if !isException {
 				expected = noCaller
@@ -131,7 +131,7 @@ func TestEveryMethodEnforcesRoleInPurgedVolume(t *testing.T) {
 		for _, p := range probes {
 			if expected, isException := exceptions[p.methodName]; isException && p.needsRole() {
 				p.assertLowestLevel(t, callers, expected)
-			} else if p.isLockRelease { // It can only delete a record of the caller's session.
+			} else if p.isRelease { // It can only delete a record of the caller's session.
 				p.assertLowestLevel(t, callers, clusterAdministrator)
 			} else if p.needsRole() {
 				p.assertLowestLevel(t, callers, noCaller)
