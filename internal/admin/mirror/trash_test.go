@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -125,5 +126,39 @@ func TestEvictionBesideMirrorKeepsWhatVisibleSnapshotRetains(t *testing.T) {
 			require.Contains(t, entry.Path, "/retained")
 		}
 		require.NoError(t, m.stop())
+	})
+}
+
+func TestRoundEvictsTrashOfFormerPrimary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const fileCount = 12
+	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
+	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east}), isFailback: true}
+		ctx, data := t.Context(), make([]byte, 3<<20)
+		putFiles := func(volume *vfs.Volume) {
+			for index := range fileCount {
+				_, err := volume.Put(ctx, fmt.Sprint("/file", index), bytes.NewReader(data), vfs.PutOptions{})
+				require.NoError(t, err)
+			}
+		}
+		volume := p.openDefault(east)
+		putFiles(volume)
+		for index := range fileCount {
+			require.NoError(t, volume.Remove(ctx, fmt.Sprint("/file", index)))
+		}
+		time.Sleep(15 * time.Second) // The grace period of the removed files ends.
+		p.switchSites(east, p.west)
+		p.mirrorOnce(p.west, east)
+		putFiles(p.openDefault(p.west))
+
+		writeTime, m := time.Now(), p.startMirror(p.west, east, mirror.Options{})
+		time.Sleep(time.Minute)
+		require.NoError(t, m.stop())
+		volumes, err := mirror.ListVolumes(ctx, p.dialOperator(east))
+		require.NoError(t, err)
+		require.Len(t, volumes, 1)
+		knownbug.ExpectFailure(t, "site34", func(t require.TestingT) { require.Greater(t, volumes[0].InstantNs, writeTime.UnixNano()) })
 	})
 }
