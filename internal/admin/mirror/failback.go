@@ -29,6 +29,12 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 	if err := m.standby.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "a failback"); err != nil {
 		return err
 	}
+	// The fence has ended the session of an earlier attempt, in which a backup would lose its temporary snapshot.
+	sessionID, err := m.standby.GetSessionID(ctx)
+	if err != nil {
+		return err
+	}
+	m.standby.DiscardSession(sessionID)
 	volumes, err := ListVolumes(ctx, m.standby)
 	successors, successorsErr := indexVolumes(ctx, m.primary)
 	changed, changedErr := listChangedVolumes(ctx, m.standby)
@@ -177,7 +183,7 @@ func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, 
 				continue
 			}
 		}
-		if retry.IsTransient(err) {
+		if retry.IsTransient(err) || errors.Is(err, errcode.SessionExpired) {
 			return fmt.Errorf("write %s: %w", path, err)
 		} else if err != nil {
 			return errcode.New(errcode.InvalidArgument, "write %s: %v", path, err)

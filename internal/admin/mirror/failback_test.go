@@ -173,3 +173,30 @@ func TestHoldOfUnmirroredSnapshotPreventsPurgeInBothSites(t *testing.T) {
 		require.NoError(t, p.dial(p.west).DeleteVolume(ctx, name))
 	})
 }
+
+func TestFailbackOutlastsStorageOutageDuringBackup(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		p.mirrorOnce(p.east, p.west)
+		administrator := p.dial(p.east)
+		require.NoError(t, administrator.CreateVolume(t.Context(), "matter"))
+		require.NoError(t, p.openVolume(administrator, "matter").WriteFile(t.Context(), "/brief", make([]byte, 1<<16), 0o644))
+		p.east.CrashAll()
+		p.promote(p.west)
+		startAll(p.east)
+		time.Sleep(15 * time.Second)
+		for _, node := range p.east.Storage {
+			node.Crash()
+		}
+		options := mirror.Options{BackupDirectory: t.TempDir()}
+		m := p.startMirror(p.west, p.east, options)
+		time.Sleep(45 * time.Second)
+		for _, node := range p.east.Storage {
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, m.stop())
+		backups, err := os.ReadDir(options.BackupDirectory)
+		require.NoError(t, err)
+		require.Len(t, backups, 1)
+	})
+}
