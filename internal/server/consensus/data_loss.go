@@ -7,6 +7,7 @@ package consensus
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/server/disk"
@@ -76,6 +77,15 @@ func (g *Group) checkStoreAgainstLog() (loss error) {
 	}
 	g.rejoiner.isEmpty = true
 	return nil
+}
+
+// hasUncheckedStore directly follows the replay. It reports whether an earlier release has removed all entries of a group from
+// the log, without recording a stored index. checkStoreAgainstLog then accepts any state of that group's store.
+func (n *Node) hasUncheckedStore() bool {
+	groups := n.getGroups()
+	return n.log.ListSegments()[0].Number > 1 &&
+		!slices.ContainsFunc(groups, func(g *Group) bool { return g.writer.storedIndex.isLogged }) &&
+		slices.ContainsFunc(groups, func(g *Group) bool { return g.replica.isAssigned() && g.term > 0 && g.log.getLastIndex() == 0 })
 }
 
 // checkLogSegments returns an error if a segment between two others is missing.

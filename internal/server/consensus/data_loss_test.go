@@ -1,16 +1,21 @@
 package consensus
 
 import (
+	"errors"
+	"io"
 	"path"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
 // dropLoggedEntries makes a checkpoint after which the log of s has no entry.
@@ -20,6 +25,33 @@ func dropLoggedEntries(t *testing.T, s *testServer) {
 	require.NoError(t, n.log.Rotate())
 	require.NoError(t, n.log.Rotate())
 	require.NoError(t, n.truncateLog())
+}
+
+// dropLoggedEntriesWithoutIndices is dropLoggedEntries of the fourth release, which logs no stored index.
+func dropLoggedEntriesWithoutIndices(t *testing.T, s *testServer) {
+	time.Sleep(time.Second)
+	n := s.node.Load()
+	require.NoError(t, n.log.Rotate())
+	segment := n.getActiveSegment()
+	for _, g := range n.getGroups() {
+		require.True(t, g.lock())
+		g.writer.writeRecord(nil)
+		g.unlock()
+	}
+	require.NoError(t, errors.Join(n.database.Persist(), n.log.Sync(), n.log.RemoveBefore(segment)))
+}
+
+// damageLastManifestRecord flips a bit on the disk of a stopped server.
+func damageLastManifestRecord(t *testing.T, s *testServer) {
+	statePath := path.Join(testDirectory, stateDirectoryName)
+	description, err := pebble.Peek(statePath, s.disk)
+	require.NoError(t, err)
+	file, err := s.disk.Open(description.ManifestFilename)
+	require.NoError(t, err)
+	manifest, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	manifest[len(manifest)-1] ^= 1
+	require.NoError(t, disk.WriteFile(s.disk, statePath, path.Base(description.ManifestFilename), manifest))
 }
 
 // In each case n1 and n2 commit without n3. Then n1 loses that commit, and meets only n3.
@@ -35,6 +67,13 @@ func TestServerThatHasLostSyncedDataVotesInNoGroup(t *testing.T) {
 			require.NoError(t, s.disk.RemoveAll(statePath))
 			_, err := vfs.Clone(oldDisk, s.disk, statePath, statePath, vfs.CloneSync)
 			require.NoError(t, err)
+		},
+		"damaged manifest beside the log of an earlier release": func(t *testing.T, c *testCluster, s *testServer) {
+			dropLoggedEntriesWithoutIndices(t, s)
+			c.commitToShard("b")
+			dropLoggedEntriesWithoutIndices(t, s)
+			c.crash(c.servers...)
+			damageLastManifestRecord(t, s)
 		},
 		"missing segment": func(t *testing.T, c *testCluster, s *testServer) {
 			require.NoError(t, s.node.Load().log.Rotate())
@@ -74,6 +113,30 @@ func TestServerThatHasLostSyncedDataVotesInNoGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An intact database can be older too, and the log of an earlier release does not show that for an idle group.
+func TestUncheckedStoreIsNotProvenCurrent(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
+		s := c.servers[0]
+		restartCleanly := func() (hasProof bool) {
+			s.node.Load().RequireFeatureLevel(format.FeatureLevel3)
+			time.Sleep(2 * registrationInterval)
+			require.NoError(t, s.node.Load().Close())
+			c.crash(s)
+			c.start(s)
+			require.False(t, s.getStatus().Empty)
+			c.waitUntilCaughtUp(s)
+			return s.node.Load().continuity.inheritedTopology != nil
+		}
+		c.commitToShard("a")
+		require.True(t, restartCleanly())
+		dropLoggedEntriesWithoutIndices(t, s)
+		require.False(t, restartCleanly())
+		require.True(t, restartCleanly())
+		dropLoggedEntries(t, s)
+		require.True(t, restartCleanly())
+	})
 }
 
 func TestDeletedReplicaIsNoLoss(t *testing.T) {

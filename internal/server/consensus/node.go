@@ -143,14 +143,20 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	if err := disk.CreateDirectory(fs, n.config.Directory); err != nil {
 		return err
 	}
-	if n.database, err = kv.Open(fs, fs.PathJoin(n.config.Directory, stateDirectoryName), n.config.Database); err != nil {
+	stateDirectory := fs.PathJoin(n.config.Directory, stateDirectoryName)
+	hasInvalidManifest := disk.HasInvalidManifestRecord(fs, stateDirectory)
+	if n.database, err = kv.Open(fs, stateDirectory, n.config.Database); err != nil {
 		return err
 	}
 	n.space.isOpen.Store(true)
 	if err := n.openLog(); err != nil {
 		return err
 	}
+	hasUncheckedStore := n.hasUncheckedStore()
 	loss, err := n.openGroups()
+	if loss == nil && hasUncheckedStore && hasInvalidManifest {
+		loss = errcode.New(errcode.Corrupt, "the manifest in %s has an invalid record, and the log does not show how far the database had stored", stateDirectory)
+	}
 	if err = cmp.Or(err, n.database.Err()); err == nil {
 		err = n.openIdentity(hasIdentityFile)
 	}
@@ -160,7 +166,7 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	if err != nil {
 		return err
 	}
-	return n.openContinuity()
+	return n.openContinuity(hasUncheckedStore)
 }
 
 // Failed delivers the error that stopped the node, if one does. The caller must still call Close.

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -67,6 +69,34 @@ func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 		return nil, errors.Join(err, database.Close())
 	}
 	return database, nil
+}
+
+// HasInvalidManifestRecord reports whether the manifest in directory has a torn or damaged record, which Pebble takes for
+// its end. It precedes OpenPebble, which replaces the manifest, and reports the errors that this function ignores.
+func HasInvalidManifestRecord(fs vfs.FS, directory string) bool {
+	description, err := pebble.Peek(directory, fs)
+	if err != nil || !description.Exists {
+		return false
+	}
+	file, err := fs.Open(description.ManifestFilename)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	for records := record.NewReader(file, 0); records.Offset() < info.Size(); {
+		contents, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, contents)
+		}
+		if err != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // optionalUsageFS keeps a failed statfs from becoming a background error. Pebble then uses the last result.
