@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/fsck/keyed"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -173,17 +174,19 @@ func TestFilesWithoutNameDoNotHideLostBlocks(t *testing.T) {
 	})
 }
 
-func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
+// runWithUnreachableMount loses the blocks of a removed file that a mount has open, and runs test 10 minutes after that mount's
+// last message. The servers cannot tell whether it has ended or is suspended.
+func runWithUnreachableMount(t *testing.T, test func(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client, readFile func() error)) {
 	longtest.SkipUnlessEnabled(t)
 	simcluster.Run(t, simcluster.Options{MetaCount: 1, StorageCount: 3}, func(t *testing.T, cluster *simcluster.Cluster) {
-		ctx, host := t.Context(), simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
-		administrator := cluster.Dial("administrator", nil)
+		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
 		member, _ := cluster.AddMember(administrator, simcluster.VolumeName, "mount", wire.Role_WRITER)
 		mount, err := member.OpenVolume(ctx, simcluster.VolumeName)
 		require.NoError(t, err)
 		clienttest.DisableTrash(t, cluster.OpenVolume("owner"))
 		defer mount.EnableSessionRecovery()()
-		handle := mount.Open(clienttest.CreateFile(t, mount, []byte("open")))
+		file := clienttest.CreateFile(t, mount, make([]byte, 1<<20)) // The mount does not cache all of it.
+		handle := mount.Open(file)
 		defer handle.Close()
 		time.Sleep(5 * time.Second) // The client registers the open file.
 		entries, _, err := mount.ReadDirectory(ctx, format.RootID, nil)
@@ -192,6 +195,27 @@ func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
 		cluster.Net.Partition([]string{"mount"}, []string{cluster.Meta[0].Name})
 		emptyStorageServers(cluster)
 		time.Sleep(10 * time.Minute)
+		test(t, cluster, administrator, func() error {
+			_, err := mount.ReadAt(ctx, file, make([]byte, 1<<20), 0)
+			return err
+		})
+	})
+}
+
+func TestDamagedFileOfSuspendedMountIsReported(t *testing.T) {
+	runWithUnreachableMount(t, func(t *testing.T, cluster *simcluster.Cluster, _ *client.Client, readFile func() error) {
+		host := simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
+		_, err := host.runCommand(t.Context(), "fsck")
+		require.ErrorIs(t, err, errcode.Corrupt)
+		cluster.Net.Heal()
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, readFile(), errcode.DataMissing)
+	})
+}
+
+func TestDamagedFileOfCrashedMountIsDeleted(t *testing.T) {
+	runWithUnreachableMount(t, func(t *testing.T, cluster *simcluster.Cluster, administrator *client.Client, _ func() error) {
+		ctx, host := t.Context(), simulatedHost{cluster: cluster, name: "operator", directory: t.TempDir()}
 		output, err := host.runCommand(ctx, "fsck")
 		knownbug.ExpectFailure(t, "maint2", func(t require.TestingT) { require.NoError(t, err, output) })
 		require.Contains(t, output, "1 damaged files have no name")

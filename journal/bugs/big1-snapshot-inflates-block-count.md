@@ -13,3 +13,7 @@ A rollback maps versions again that a snapshot retains, so the count of such a f
 **Cost.** One field in each commit, and in the record of each file that changes under a pin.
 
 **Tests.** `TestStoredBlockCountOmitsBlocksOfSnapshots`, `TestStoredBlockCountOfPromotedStandbyOmitsBlocksOfSnapshots` (258 blocks instead of 3 before the fix), `TestStoredBlockCountFollowsImportsAndRollbacks`.
+
+**Failed attempt at the rest (big1-upgrade).** A file's first commit at level 4 subtracted all of its retained extents. That corrected a changed file, but neither one that no longer changes nor one that was rolled back.
+With a million retained extents the commit took 354 ms instead of 12, during which its shard applies nothing else, so it was dropped. A full fix needs a pass over every file of each shard, with a cursor in each record,
+for a count that corrects itself when the old snapshots end. `TestStoredBlockCountOmitsBlocksRetainedBeforeUpgrade` and `TestStoredBlockCountOfFileRolledBackBeforeUpgrade` are expected to fail, and check that it does.

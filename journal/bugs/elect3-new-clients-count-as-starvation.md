@@ -15,3 +15,6 @@ handshakes, a collection or the host delayed the ticks, so the fix covers a shor
 **Cost.** A starved server hands over after about 1.0 s instead of 0.3. A burst that delays the ticks for longer than that still causes a handover.
 
 **Test.** `TestLeaderWithLateTicksHandsOverOnlyIfThatLasts` blocks the executor in virtual time. Its case of a short pause failed before.
+
+**Why the rest has no test.** In virtual time, 3,000 clients that connected at once delayed the leader's ticks by 0 s, because computing does not advance that clock.
+A test that blocks the executor in their place is the case "starved beside many connections", which must hand over.

@@ -12,4 +12,8 @@ and that device has no role in any volume of its holds. A device in a suspended 
 
 **Open.** Without a revocation, the report lasts 24 hours. It is true for a suspended mount, which would get `EIO` for that block, so `fsck` does not omit it.
 
+**Experiment: no server can give both answers.** Two tests share one history, in which a mount falls silent and its removed file loses its blocks. If the mount has ended, the right answer of `fsck` after 10 minutes is success.
+In `TestDamagedFileOfSuspendedMountIsReported` the mount returns after that `fsck`, still has the file, and its read fails with `DataMissing`, so success would have been false.
+The servers have received the same messages in both. Only a shorter retention would end the report sooner, and it would delete the files of suspended mounts.
+
 **Test.** `TestDamagedFileOfCrashedMountIsDeleted`. Its check before the revocation is marked as a known bug.

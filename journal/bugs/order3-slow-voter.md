@@ -25,6 +25,9 @@ A leader whose disk is in every quorum stays, and no leader rebalances while eve
 
 **Cost.** A candidate with a hung disk blocks surveys for 10 s instead of 5. During a rolling upgrade, a candidate and a slow voter of different releases do not wait for each other. The second fix was not run on real processes.
 
-**Still open.** The vote, the term's first entry and the commit each wait for up to two syncs, so from about 4 s per sync a call can outlast its 30 s.
+**Still open.** The vote, the term's first entry and the commit each wait for up to two syncs, so the longest call takes 7 syncs. At 4 s none of 200 runs with three or five servers failed. At 5 s 2 of 16 did, and at 6 s 15 of 16.
 
-**Tests.** `TestElectionWaitsForVoterWithSlowDisk`, now up to 3 s per sync. `TestElectionWaitsForVoterWithVerySlowDisk` is expected to fail, now at 12 s.
+**Tests.** `TestElectionWaitsForVoterWithSlowDisk`, now up to 4 s per sync. `TestElectionWaitsForVoterWithVerySlowDisk` is expected to fail, now at 12 s.
+
+**A related lead: a leader behind a link of 400 ms keeps its shards.** In virtual time, with three servers, it stayed at round trips of 200, 400 and 600 ms, and a commit took one round trip. It was replaced at 800 ms and more.
+No call failed, and slow links are only promised to delay calls, so the threshold stays. `docs/reliability.md` states it.

@@ -6,5 +6,9 @@ Found by a model testing durability on real disks.
 - **Cause:** Pebble takes a damaged last record for a torn tail, and opens an older state. The start saw that only for a group with entries in the log, and distrusted only that group.
 - **Fix:** the log records each store's index after a checkpoint and after a snapshot, and 0 before a replica's deletion. A store below it, or a gap in the segment numbers, makes the whole
   directory count as empty. The start removes the membership file, so a restart cannot forget that, and a full disk cannot prevent it.
-- **Cost:** one small record for each group and checkpoint. The first start on an earlier release's log has no such record, so it still misses a loss if *every* group was idle.
-- **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestDeletedReplicaIsNoLoss`.
+- **Cost:** one small record for each group and checkpoint.
+- **Second fix:** an earlier release's log has no such record, so the first start still missed the loss in idle groups. If that log is truncated and has no entry of an assigned group,
+  an invalid record in the manifest now makes the directory count as empty. With a valid manifest the server only gives up its proof of a current disk, because an intact database can be older too.
+- **Its cost:** if that one start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, or a lone server fail once.
+  Each start reads the manifest twice.
+- **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`.

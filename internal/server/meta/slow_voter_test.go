@@ -48,7 +48,10 @@ func TestElectionWaitsForVoterWithSlowDisk(t *testing.T) {
 	for _, testCase := range []struct {
 		serverCount int
 		syncDelay   time.Duration
-	}{{3, 700 * time.Millisecond}, {3, 1500 * time.Millisecond}, {5, 700 * time.Millisecond}, {5, time.Second}, {3, 3 * time.Second}, {5, 3 * time.Second}} {
+	}{
+		{3, 700 * time.Millisecond}, {3, 1500 * time.Millisecond}, {3, 3 * time.Second}, {3, 4 * time.Second},
+		{5, 700 * time.Millisecond}, {5, time.Second}, {5, 3 * time.Second}, {5, 4 * time.Second},
+	} {
 		t.Run(fmt.Sprint(testCase.serverCount, "/", testCase.syncDelay), func(t *testing.T) {
 			t.Parallel()
 			runWithSlowVoter(t, testCase.serverCount, testCase.syncDelay, func(t *testing.T, changeFiles func(require.TestingT)) {
