@@ -85,7 +85,7 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 	c.cursor = response.Site.Catalog
 	c.trimLimit.Store(max(primary.TrimmedPosition, c.cursor.GetPosition()))
 	if c.cursor.GetPosition() >= primary.TrimmedPosition+trimRecordCount {
-		_, err = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
+		_, err = m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
 	}
 	return page.HasMore || !proto.Equal(page.To, c.cursor), err
 }

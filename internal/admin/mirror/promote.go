@@ -135,7 +135,7 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		if fenceTime.IsZero() {
 			fenceTime = time.Now()
 		}
-		_, err = changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
+		_, err = m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_Fence{Fence: m.site.Epoch}})
 		leaseEnd := time.Now().Add(wire.ReadLeaseDuration) // Until then a client can answer from its cache.
 		for behindCount := 1; err == nil && behindCount > 0; {
 			behindCount, err = m.catchUp(ctx)
@@ -159,7 +159,7 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		}
 	}
 	downtime = time.Since(fenceTime)
-	_, _ = fenceSite(ctx, primary, epoch) // It is fenced already, and the next mirror repeats this.
+	_, _ = fenceSite(ctx, primary, m.site.ClusterId, epoch) // It is fenced already, and the next mirror repeats this.
 	return downtime, nil
 }
 

@@ -39,7 +39,7 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		defer func() { v.lastBlockCount = pace.blockCount }()
 	}
 	request := &wire.SiteCommand_Volume{Id: v.id, Checkpoint: v.checkpoint, SnapshotFloor: m.site.SnapshotFloor}
-	prepared, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_PrepareRound{PrepareRound: request}})
+	prepared, err := m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_PrepareRound{PrepareRound: request}})
 	if errors.Is(err, errcode.NotFound) {
 		return errPurged
 	} else if err != nil {
@@ -69,7 +69,7 @@ func (m *mirror) mirrorVolume(ctx context.Context, v *volume, isPaced bool) erro
 		m.recordRound(v, snapshot.Id, false)
 		m.options.Logger.Debug("copied a snapshot", "volume", v.name, "snapshot_id", snapshot.Id, "duration", time.Since(startTime))
 		request.Checkpoint = snapshot.Id
-		acknowledged, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: request}})
+		acknowledged, err := m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: request}})
 		if err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func (m *mirror) isLostSnapshot(ctx context.Context, v *volume, id uint64) (bool
 // abandonPending makes the next attempt take a new hidden snapshot, and list the members' snapshots again.
 func (m *mirror) abandonPending(ctx context.Context, prepared *wire.MirroredVolume, request *wire.SiteCommand_Volume) {
 	release := &wire.SiteCommand_Volume{Id: request.Id, Checkpoint: request.Checkpoint, SnapshotFloor: prepared.Pending[len(prepared.Pending)-1].Id}
-	_, _ = changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: release}}) // The next failure repeats it.
+	_, _ = m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: release}}) // The next failure repeats it.
 }
 
 // recordRound returns the previous value of isResumed.
@@ -158,7 +158,7 @@ func hasSnapshot(ctx context.Context, volume, id uint64, clusters ...*client.Cli
 
 // checkRetained also fails unless isAttached holds, because a recovery may have damaged the snapshot.
 func (m *mirror) checkRetained(ctx context.Context, v *volume, snapshot uint64) error {
-	response, err := changeSite(ctx, m.primary, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: &wire.SiteCommand_Volume{Id: v.id}}})
+	response, err := m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_AcknowledgeRound{AcknowledgeRound: &wire.SiteCommand_Volume{Id: v.id}}})
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,9 @@ func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand
 	if command.GetKeepChanges() != nil || command.GetFollow() != nil {
 		command.DeviceProof, command.CreatorApproval = c.SignDeviceProof(c.Meta().GetCachedCluster().Placement.GetClusterId()), c.Config().Trust.CreatorApproval
 	}
+	if !c.HasCachedMetaFeatureLevel(format.FeatureLevel4) {
+		command.PeerId = 0
+	}
 	method := wire.ChangeSite
 	switch command.Command.(type) {
 	case *wire.SiteCommand_DetachStandby, *wire.SiteCommand_Fence, *wire.SiteCommand_BeginPromotion, *wire.SiteCommand_FinishPromotion:
@@ -38,14 +41,17 @@ func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand
 }
 
 // Detach makes a primary forget its standby, and release the snapshots and the log that it keeps for it.
-func Detach(ctx context.Context, primary *client.Client) error {
-	_, err := changeSite(ctx, primary, &wire.SiteCommand{Command: &wire.SiteCommand_DetachStandby{DetachStandby: true}})
+func Detach(ctx context.Context, primary *client.Client) error { return detachStandby(ctx, primary, 0) }
+
+// detachStandby detaches any standby if standbyID is 0.
+func detachStandby(ctx context.Context, primary *client.Client, standbyID uint64) error {
+	_, err := changeSite(ctx, primary, &wire.SiteCommand{PeerId: standbyID, Command: &wire.SiteCommand_DetachStandby{DetachStandby: true}})
 	return err
 }
 
-// fenceSite returns once a former primary takes no more changes.
-func fenceSite(ctx context.Context, c *client.Client, epoch uint32) (*wire.Site, error) {
-	response, err := changeSite(ctx, c, &wire.SiteCommand{Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
+// fenceSite returns once a former primary takes no more changes. The cluster with peerID has started epoch.
+func fenceSite(ctx context.Context, c *client.Client, peerID uint64, epoch uint32) (*wire.Site, error) {
+	response, err := changeSite(ctx, c, &wire.SiteCommand{PeerId: peerID, Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
 	return response.GetSite(), err
 }
 
@@ -135,14 +141,14 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 	case isPaired && primary.PeerId == 0 && standby.Epoch > primary.Epoch:
 		return nil, errcode.New(errcode.InvalidArgument, "the standby was detached and then promoted, expected an empty cluster; create one with --standby-of")
 	case isPaired && primary.IsRivalOf(standby):
-		_, primaryErr := fenceSite(ctx, m.primary, primary.GetFencingEpoch(standby))
-		_, standbyErr := fenceSite(ctx, m.standby, standby.GetFencingEpoch(primary))
+		_, primaryErr := fenceSite(ctx, m.primary, standby.ClusterId, primary.GetFencingEpoch(standby))
+		_, standbyErr := fenceSite(ctx, m.standby, primary.ClusterId, standby.GetFencingEpoch(primary))
 		return nil, cmp.Or(primaryErr, standbyErr, errRivals)
 	case isPaired && primary.Role == wire.Site_FENCED && standby.Role == wire.Site_FENCED && primary.Epoch == standby.Epoch:
 		return nil, errRivals
 	case isPaired && standby.Epoch > primary.Epoch || primary.Role == wire.Site_FENCED && !primary.IsPlanned:
 		if isPaired {
-			if _, err := fenceSite(ctx, m.primary, standby.Epoch); err != nil {
+			if _, err := fenceSite(ctx, m.primary, standby.ClusterId, standby.Epoch); err != nil {
 				return nil, err
 			}
 		}
@@ -150,7 +156,7 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 	case !isPaired && (standby.VolumeCount > 0 || standby.IsUsed || standby.PeerId != 0):
 		return nil, errcode.New(errcode.InvalidArgument, "the standby has or has had volumes or another peer, expected an empty cluster; create one with --standby-of")
 	case isPaired && standby.Role != wire.Site_STANDBY:
-		fenced, err := fenceSite(ctx, m.standby, primary.Epoch)
+		fenced, err := fenceSite(ctx, m.standby, primary.ClusterId, primary.Epoch)
 		if err == nil {
 			err = m.keepChanges(ctx, primary)
 		}
@@ -195,7 +201,7 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	wasDetached := primary.TrimmedPosition > standby.Catalog.GetPosition()
 	hasLostPairing := standby.Role == wire.Site_STANDBY && standby.PairedPeerRecoveryNumber != primary.RecoveryNumber && !wasDetached
 	if isPermanent(err) && primary.PeerId == 0 && !hasLostPairing {
-		err = errors.Join(err, Detach(ctx, m.primary))
+		err = errors.Join(err, detachStandby(ctx, m.primary, standby.ClusterId))
 	}
 	if err != nil {
 		return fmt.Errorf("standby: %w", err)
@@ -229,6 +235,12 @@ func (m *mirror) reportStandby(ctx context.Context, standby *wire.Site) (*wire.S
 		return nil, fmt.Errorf("primary: %w", err)
 	}
 	return response.Site, nil
+}
+
+// changePrimary names the standby, so that a delayed command does not change a primary that has got another.
+func (m *mirror) changePrimary(ctx context.Context, command *wire.SiteCommand) (*wire.SiteResponse, error) {
+	command.PeerId = m.site.ClusterId
+	return changeSite(ctx, m.primary, command)
 }
 
 func (m *mirror) changeStandby(ctx context.Context, command *wire.SiteCommand) (*wire.SiteResponse, error) {

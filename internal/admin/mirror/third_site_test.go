@@ -2,13 +2,18 @@ package mirror_test
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -110,5 +115,69 @@ func TestFailbackRefusesSnapshotsWithOneID(t *testing.T) {
 		require.NoError(t, mirror.Detach(t.Context(), p.dialOperator(p.east)))
 		p.promote(p.west)
 		p.requireHeld(p.west, "unmirrored-2-drill", drill)
+	})
+}
+
+// runWithDelayedCommand mirrors east once. It then stops the first site command that isDelayed accepts, and sends the function that resumes it.
+func runWithDelayedCommand(t *testing.T, isDelayed func(*wire.SiteCommand) bool, test func(t *testing.T, p *pair, delayed <-chan func())) {
+	var isArmed atomic.Bool
+	var delayed chan func()
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if command, ok := request.(*wire.SiteCommand); ok && isDelayed(command) && isArmed.CompareAndSwap(true, false) {
+			resumed := make(chan struct{})
+			delayed <- func() { close(resumed) }
+			<-resumed
+		}
+	}
+	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+		p.mirrorOnce(p.east, p.west)
+		delayed = make(chan func(), 1)
+		isArmed.Store(true)
+		test(t, p, delayed)
+	})
+}
+
+func TestDelayedSwitchDoesNotFencePrimaryOfNewPair(t *testing.T) {
+	isFence := func(command *wire.SiteCommand) bool {
+		_, ok := command.Command.(*wire.SiteCommand_Fence)
+		return ok
+	}
+	runWithDelayedCommand(t, isFence, func(t *testing.T, p *pair, delayed <-chan func()) {
+		source, target, result := p.dialOperator(p.east), p.dial(p.west), make(chan error, 1)
+		go func() {
+			_, err := mirror.Switch(t.Context(), source, target, mirror.Options{})
+			result <- err
+		}()
+		resume := <-delayed
+		p.replaceStandby(p.east)
+		resume()
+		require.ErrorContains(t, <-result, "the primary has another standby")
+		require.Equal(t, wire.Site_PRIMARY, p.getSite(p.east).Role)
+		require.NoError(t, p.openDefault(p.east).WriteFile(t.Context(), "/brief", []byte("text"), 0o644))
+	})
+}
+
+func TestDelayedAcknowledgementReleasesNoSnapshotOfNewPair(t *testing.T) {
+	isAcknowledgement := func(command *wire.SiteCommand) bool {
+		return format.IsHiddenSnapshot(command.GetAcknowledgeRound().GetCheckpoint())
+	}
+	runWithDelayedCommand(t, isAcknowledgement, func(t *testing.T, p *pair, delayed <-chan func()) {
+		ctx, operator := t.Context(), p.dialOperator(p.east)
+		north := simcluster.Start(t, simcluster.Options{MetaCount: 1, StorageCount: 3, Primary: p.east, NamePrefix: "north-"})
+		evidence := p.createEvidence(p.east, "monday")
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		resume := <-delayed
+		p.detachAndAttach(operator, p.getSite(north))
+		volumes, err := mirror.ListVolumes(ctx, operator)
+		require.NoError(t, err)
+		_, err = session.CallCluster(ctx, operator.Client, wire.ChangeSite, &wire.SiteCommand{Command: &wire.SiteCommand_PrepareRound{PrepareRound: &wire.SiteCommand_Volume{Id: volumes[0].Id}}})
+		require.NoError(t, err)
+		resume()
+		<-m.done
+		require.ErrorContains(t, m.stop(), "the primary has another standby")
+
+		p.mirrorOnce(p.east, north)
+		p.promote(north)
+		require.Equal(t, evidence, readSnapshot(t, p.openDefault(north), "monday"))
 	})
 }

@@ -1041,7 +1041,9 @@ type SiteCommand struct {
 	// Set by the server instead of those.
 	MayOverwrite bool `protobuf:"varint,23,opt,name=may_overwrite,json=mayOverwrite,proto3" json:"may_overwrite,omitempty"`
 	// Set by the server from level 4 on: the level that every metadata server has.
-	FeatureLevel  uint32 `protobuf:"varint,41,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,41,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// With that level, and unless it is 0: the command fails if the cluster has another peer than this one.
+	PeerId        uint64 `protobuf:"fixed64,42,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *SiteCommand) GetMayOverwrite() bool {
 func (x *SiteCommand) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *SiteCommand) GetPeerId() uint64 {
+	if x != nil {
+		return x.PeerId
 	}
 	return 0
 }
@@ -2454,7 +2463,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12-\n" +
 	"\x12includes_snapshots\x18( \x01(\bR\x11includesSnapshots\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x82\r\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x9b\r\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2480,7 +2489,8 @@ const file_mirror_proto_rawDesc = "" +
 	"\fdevice_proof\x18\x15 \x01(\fR\vdeviceProof\x12)\n" +
 	"\x10creator_approval\x18\x16 \x01(\fR\x0fcreatorApproval\x12#\n" +
 	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x12#\n" +
-	"\rfeature_level\x18) \x01(\rR\ffeatureLevel\x1a\xb5\x01\n" +
+	"\rfeature_level\x18) \x01(\rR\ffeatureLevel\x12\x17\n" +
+	"\apeer_id\x18* \x01(\x06R\x06peerId\x1a\xb5\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +

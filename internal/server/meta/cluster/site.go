@@ -99,6 +99,9 @@ func changeSite(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) err
 	if site.Role == wire.Site_FENCED && (request.GetKeepChanges() != nil || request.GetFollow() != nil) && !request.MayOverwrite {
 		return errOperatorFailback
 	}
+	if err := site.CheckStandby(request.PeerId); err != nil && request.PeerId != 0 && request.FeatureLevel >= format.FeatureLevel4 {
+		return err
+	}
 	switch command := request.Command.(type) {
 	case *wire.SiteCommand_AttachStandby:
 		return attachStandby(site, command.AttachStandby)
