@@ -6,11 +6,12 @@
 
 **Wrong fix.** Ignoring hidden snapshots is not enough: while the standby is down, no eviction frees space, so the whole trash would be erased for nothing.
 
-**Fix.** Once no other entry can be evicted, the cluster group's leader asks for those that only hidden snapshots retain (`cluster/mirrored_trash.go`). It counts their blocks
-as freed until the volume's snapshots of that time are dropped. Puts wait while such an eviction is recent, and otherwise get `ENOSPC`. No replicated state changes.
+**First fix, since replaced.** The cluster group's leader evicted those entries last, and counted their blocks as freed until the volume's next round. While the standby was down, each new leader still
+evicted one margin without effect. A volume whose rounds had stopped could hold that allowance, and so stop the eviction from others. On a standby the next round never ended.
 
-**Cost.** While the standby is down, one margin (1/16 of the capacity, at most 2 GiB a server) is evicted without effect until it returns. The leader keeps that count in memory, so
-each new leader can evict another. A volume whose rounds have stopped can hold that allowance, and so stop the eviction from other mirrored volumes. Beside a mirror, a full cluster
-without a trash can delay `ENOSPC` by 5 s.
+**Fix.** A hidden snapshot retains only the files that have a name in it, and only the others are evicted: see [site34](site34-trash-of-former-primary-stops-mirror.md). Puts wait up to 20 s for a round that would release more.
 
-**Tests.** `TestTrashIsEvictedBesideMirror` and `TestEvictionBesideMirrorKeepsWhatVisibleSnapshotRetains`.
+**Cost.** Beside a mirror, a full cluster without a trash can delay `ENOSPC` by 5 s.
+
+**Tests.** `TestTrashThatCheckpointNeedsIsEvictedOnlyAfterNextRound`, `TestVolumeWithoutRoundsPreventsNoEvictionFromOthers` and `TestEvictionBesideMirrorKeepsWhatVisibleSnapshotRetains`. The first replaces
+`TestTrashIsEvictedBesideMirror`, which allowed three entries to be evicted without effect, and expected `ENOSPC` beside a trash that can now be evicted.

@@ -3,17 +3,18 @@ package mirror_test
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -37,52 +38,139 @@ func TestMirrorIsNoReaderInFileAudit(t *testing.T) {
 	})
 }
 
-func TestTrashIsEvictedBesideMirror(t *testing.T) {
+// trashFileSize is such that 12 files take over half of a cluster of smallStorageOptions.
+const trashFileSize = 3 << 20
+
+var smallStorageOptions = simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
+
+func putFiles(t *testing.T, volume *vfs.Volume, prefix string, fileCount int) error {
+	for index := range fileCount {
+		if _, err := volume.Put(t.Context(), fmt.Sprint(prefix, index), bytes.NewReader(make([]byte, trashFileSize)), vfs.PutOptions{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trashFiles returns once the grace period of the files has ended.
+func trashFiles(t *testing.T, volume *vfs.Volume, prefix string, fileCount int) {
+	for index := range fileCount {
+		require.NoError(t, volume.Remove(t.Context(), fmt.Sprint(prefix, index)))
+	}
+	time.Sleep(time.Minute)
+}
+
+func countTrashEntries(t *testing.T, volume *vfs.Volume) int {
+	entries, err := volume.ListTrash(t.Context())
+	require.NoError(t, err)
+	return len(entries)
+}
+
+func TestTrashThatCheckpointNeedsIsEvictedOnlyAfterNextRound(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const fileCount = 12
-	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
-	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
 		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
-		ctx, volume, data := t.Context(), p.openDefault(east), make([]byte, 3<<20)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-		putFile := func(prefix string, index int) error {
-			_, err := volume.Put(ctx, fmt.Sprint(prefix, index), bytes.NewReader(data), vfs.PutOptions{})
-			time.Sleep(5 * time.Second)
-			return err
-		}
-		countEntries := func() int {
-			entries, err := volume.ListTrash(ctx)
-			require.NoError(t, err)
-			return len(entries)
-		}
-		m := p.startMirror(east, p.west, mirror.Options{})
-		for index := range fileCount {
-			require.NoError(t, putFile("/old", index))
-		}
-		p.waitUntilMirrored(p.west)
-		for index := range fileCount {
-			require.NoError(t, volume.Remove(ctx, fmt.Sprint("/old", index)))
-		}
-		time.Sleep(time.Minute)
-		require.NoError(t, m.stop())
-
-		index := 0
-		err := putFile("/new", index)
-		for ; err == nil; err = putFile("/new", index) {
-			index++
-		}
-		require.ErrorIs(t, err, errcode.NoSpace)
+		volume := p.openDefault(east)
+		require.NoError(t, putFiles(t, volume, "/old", fileCount))
+		p.mirrorOnce(east, p.west)
+		trashFiles(t, volume, "/old", fileCount)
+		require.ErrorIs(t, putFiles(t, volume, "/new", fileCount), errcode.NoSpace)
+		east.CrashAll() // Each group gets a new leader.
+		startAll(east)
 		time.Sleep(2 * time.Minute)
-		require.Less(t, index, fileCount)
-		require.GreaterOrEqual(t, countEntries(), fileCount-3, "no eviction frees space while the mirror is down")
+		require.Equal(t, fileCount, countTrashEntries(t, volume), "no eviction frees space while the mirror is down")
 
-		m = p.startMirror(east, p.west, mirror.Options{})
+		m := p.startMirror(east, p.west, mirror.Options{})
 		time.Sleep(time.Minute)
-		for ; index < fileCount; index++ {
-			require.NoError(t, putFile("/new", index))
-		}
+		require.NoError(t, putFiles(t, volume, "/new", fileCount))
 		require.NoError(t, m.stop())
+	})
+}
+
+func TestTrashFromBeforeCheckpointIsEvictedWhileMirrorIsDown(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const namedCount, unnamedCount = 4, 8
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
+		ctx, volume := t.Context(), p.openDefault(east)
+		require.NoError(t, putFiles(t, volume, "/named", namedCount))
+		require.NoError(t, putFiles(t, volume, "/unnamed", unnamedCount))
+		trashFiles(t, volume, "/unnamed", unnamedCount)
+		p.mirrorOnce(east, p.west)
+		trashFiles(t, volume, "/named", namedCount)
+
+		require.NoError(t, putFiles(t, volume, "/new", unnamedCount))
+		require.ErrorIs(t, putFiles(t, volume, "/excess", 3*unnamedCount), errcode.NoSpace)
+		entries, err := volume.ListTrash(ctx)
+		require.NoError(t, err)
+		require.Len(t, entries, namedCount)
+		for _, entry := range entries {
+			require.Contains(t, entry.Path, "/named")
+		}
+	})
+}
+
+func TestVolumeWithoutRoundsPreventsNoEvictionFromOthers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const stoppedCount, runningCount = 8, 6
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
+		administrator := p.dial(east)
+		require.NoError(t, administrator.CreateVolume(t.Context(), "stopped"))
+		running, stopped := p.openDefault(east), p.openVolume(administrator, "stopped")
+		require.NoError(t, putFiles(t, stopped, "/old", stoppedCount))
+		require.NoError(t, putFiles(t, running, "/old", runningCount))
+		p.mirrorOnce(east, p.west)
+		m := p.startMirror(east, p.west, mirror.Options{Volumes: []string{simcluster.VolumeName}})
+		trashFiles(t, stopped, "/old", stoppedCount)
+		trashFiles(t, running, "/old", runningCount)
+
+		require.NoError(t, putFiles(t, running, "/new", runningCount))
+		require.Equal(t, stoppedCount, countTrashEntries(t, stopped))
+		require.Less(t, countTrashEntries(t, running), runningCount)
+		require.NoError(t, m.stop())
+	})
+}
+
+// The former primary erases the entry of a file that its checkpoint has under a name, and is then promoted to that checkpoint.
+func TestCheckpointKeepsPurgedFileThatHasNameInIt(t *testing.T) {
+	t.Parallel()
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx, volume := t.Context(), p.openDefault(p.east)
+		for _, name := range []string{"/named0", "/unnamed0", "/restored0"} {
+			require.NoError(t, volume.WriteFile(ctx, name, []byte(name), 0o644))
+		}
+		trashFiles(t, volume, "/unnamed", 1)
+		trashFiles(t, volume, "/restored", 1)
+		p.mirrorOnce(p.east, p.west)
+		entries, err := volume.ListTrash(ctx)
+		require.NoError(t, err)
+		_, err = volume.RestoreTrash(ctx, entries[slices.IndexFunc(entries, func(entry vfs.TrashEntry) bool { return entry.Path == "/restored0" })].ID, "")
+		require.NoError(t, err)
+		p.mirrorOnce(p.east, p.west)
+		expected := readTree(t, volume)
+		trashFiles(t, volume, "/named", 1)
+		trashFiles(t, volume, "/restored", 1)
+		entries, err = volume.ListTrash(ctx)
+		require.NoError(t, err)
+		require.Len(t, entries, 3)
+		for _, entry := range entries {
+			require.NoError(t, volume.PurgeTrash(ctx, entry.ID))
+		}
+		time.Sleep(2 * time.Minute) // Storage servers delete the blocks without a reference.
+
+		status, err := session.CallCluster(ctx, p.dialOperator(p.east).Client, wire.GetStatus, &wire.Empty{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, status.SnapshotBlocks)
+		p.promote(p.west)
+		p.startFailback(p.west, p.east, "")
+		p.promote(p.east)
+		require.Equal(t, expected, readTree(t, p.openDefault(p.east)))
+		p.checkBlocks(p.east)
 	})
 }
 
@@ -90,35 +178,20 @@ func TestEvictionBesideMirrorKeepsWhatVisibleSnapshotRetains(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const retainedCount, evictableCount = 4, 8
-	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
-	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
 		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east})}
-		ctx, volume, data := t.Context(), p.openDefault(east), make([]byte, 3<<20)
-		putFiles := func(prefix string, fileCount int) error {
-			for index := range fileCount {
-				if _, err := volume.Put(ctx, fmt.Sprint(prefix, index), bytes.NewReader(data), vfs.PutOptions{}); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		removeFiles := func(prefix string, fileCount int) {
-			for index := range fileCount {
-				require.NoError(t, volume.Remove(ctx, fmt.Sprint(prefix, index)))
-			}
-		}
+		ctx, volume := t.Context(), p.openDefault(east)
 		m := p.startMirror(east, p.west, mirror.Options{})
-		require.NoError(t, putFiles("/retained", retainedCount))
+		require.NoError(t, putFiles(t, volume, "/retained", retainedCount))
 		require.NoError(t, volume.CreateSnapshot(ctx, "visible"))
-		require.NoError(t, putFiles("/evictable", evictableCount))
+		require.NoError(t, putFiles(t, volume, "/evictable", evictableCount))
 		p.waitUntilMirrored(p.west)
-		removeFiles("/retained", retainedCount)
-		removeFiles("/evictable", evictableCount)
-		time.Sleep(time.Minute)
+		trashFiles(t, volume, "/retained", retainedCount)
+		trashFiles(t, volume, "/evictable", evictableCount)
 
-		// The writer does not pause, so it has to wait for each eviction and the mirror's next round.
-		require.NoError(t, putFiles("/new", evictableCount))
-		require.ErrorIs(t, putFiles("/excess", 3*evictableCount), errcode.NoSpace)
+		// The writer does not pause, so it has to wait for each eviction.
+		require.NoError(t, putFiles(t, volume, "/new", evictableCount))
+		require.ErrorIs(t, putFiles(t, volume, "/excess", 3*evictableCount), errcode.NoSpace)
 		entries, err := volume.ListTrash(ctx)
 		require.NoError(t, err)
 		require.Len(t, entries, retainedCount)
@@ -133,25 +206,14 @@ func TestRoundEvictsTrashOfFormerPrimary(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const fileCount = 12
-	options := simcluster.Options{StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 20 }}
-	simcluster.Run(t, options, func(t *testing.T, east *simcluster.Cluster) {
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
 		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east}), isFailback: true}
-		ctx, data := t.Context(), make([]byte, 3<<20)
-		putFiles := func(volume *vfs.Volume) {
-			for index := range fileCount {
-				_, err := volume.Put(ctx, fmt.Sprint("/file", index), bytes.NewReader(data), vfs.PutOptions{})
-				require.NoError(t, err)
-			}
-		}
-		volume := p.openDefault(east)
-		putFiles(volume)
-		for index := range fileCount {
-			require.NoError(t, volume.Remove(ctx, fmt.Sprint("/file", index)))
-		}
-		time.Sleep(15 * time.Second) // The grace period of the removed files ends.
+		ctx, volume := t.Context(), p.openDefault(east)
+		require.NoError(t, putFiles(t, volume, "/old", fileCount))
+		trashFiles(t, volume, "/old", fileCount)
 		p.switchSites(east, p.west)
 		p.mirrorOnce(p.west, east)
-		putFiles(p.openDefault(p.west))
+		require.NoError(t, putFiles(t, p.openDefault(p.west), "/new", fileCount))
 
 		writeTime, m := time.Now(), p.startMirror(p.west, east, mirror.Options{})
 		time.Sleep(time.Minute)
@@ -159,6 +221,14 @@ func TestRoundEvictsTrashOfFormerPrimary(t *testing.T) {
 		volumes, err := mirror.ListVolumes(ctx, p.dialOperator(east))
 		require.NoError(t, err)
 		require.Len(t, volumes, 1)
-		knownbug.ExpectFailure(t, "site34", func(t require.TestingT) { require.Greater(t, volumes[0].InstantNs, writeTime.UnixNano()) })
+		require.Greater(t, volumes[0].InstantNs, writeTime.UnixNano())
+
+		expected := readTree(t, p.openDefault(p.west))
+		p.switchSites(p.west, east)
+		volume = p.openDefault(east)
+		require.Equal(t, expected, readTree(t, volume))
+		require.NotZero(t, countTrashEntries(t, volume), "the round needs only a part of the trash")
+		t.Log(countTrashEntries(t, volume))
+		p.checkBlocks(east)
 	})
 }

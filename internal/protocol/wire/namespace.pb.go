@@ -1967,9 +1967,11 @@ type NamespaceCommand struct {
 	// With a restore: the TrashMark.version with which the contents have returned to the quota.
 	UntrashedVersion uint64 `protobuf:"varint,84,opt,name=untrashed_version,json=untrashedVersion,proto3" json:"untrashed_version,omitempty"`
 	// With purge_trash, and with a change that names a trash record or version_of: the number of initial shards.
-	ShardCount    uint32 `protobuf:"varint,85,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCount uint32 `protobuf:"varint,85,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// With purge_trash, from feature level 4 on: a hidden snapshot keeps the contents of an erased file only if that has a name in it.
+	ReleasesUnnamedFiles bool `protobuf:"varint,86,opt,name=releases_unnamed_files,json=releasesUnnamedFiles,proto3" json:"releases_unnamed_files,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NamespaceCommand) Reset() {
@@ -2149,6 +2151,13 @@ func (x *NamespaceCommand) GetShardCount() uint32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *NamespaceCommand) GetReleasesUnnamedFiles() bool {
+	if x != nil {
+		return x.ReleasesUnnamedFiles
+	}
+	return false
 }
 
 type isNamespaceCommand_Command interface {
@@ -3565,8 +3574,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"8\n" +
 	"\x13UpdateHoldsResponse\x12!\n" +
-	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\xd9\n" +
-	"\n" +
+	"\fmin_sequence\x18\x01 \x01(\x04R\vminSequence\"\x8f\v\n" +
 	"\x10NamespaceCommand\x129\n" +
 	"\x06change\x18\x01 \x01(\v2\x1f.blindfs.ChangeNamespaceRequestH\x00R\x06change\x12@\n" +
 	"\fupdate_holds\x18\x02 \x01(\v2\x1b.blindfs.UpdateHoldsRequestH\x00R\vupdateHolds\x12)\n" +
@@ -3587,7 +3595,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06author\x18Z \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12+\n" +
 	"\x11untrashed_version\x18T \x01(\x04R\x10untrashedVersion\x12\x1f\n" +
 	"\vshard_count\x18U \x01(\rR\n" +
-	"shardCount\x1a\x86\x01\n" +
+	"shardCount\x124\n" +
+	"\x16releases_unnamed_files\x18V \x01(\bR\x14releasesUnnamedFiles\x1a\x86\x01\n" +
 	"\x0eReclaimOrphans\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

@@ -657,6 +657,7 @@ type DeleteFilesCommand struct {
 	Cursor   uint64   `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	FileKeys [][]byte `protobuf:"bytes,3,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
 	// Empty, or one for each file key. A file whose version is not 0 is trashed instead. It needs feature level 3.
+	// From level 4 on, the highest value deletes the file, and no snapshot keeps its last state.
 	TrashVersions []uint64 `protobuf:"varint,80,rep,packed,name=trash_versions,json=trashVersions,proto3" json:"trash_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -284,11 +284,9 @@ type EvictTrashRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The number of blocks to free. 0 erases nothing.
-	BlockCount uint64 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	// Also selects the records that only hidden snapshots retain.
-	IgnoresHiddenSnapshots bool `protobuf:"varint,3,opt,name=ignores_hidden_snapshots,json=ignoresHiddenSnapshots,proto3" json:"ignores_hidden_snapshots,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	BlockCount    uint64 `protobuf:"varint,2,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvictTrashRequest) Reset() {
@@ -335,23 +333,15 @@ func (x *EvictTrashRequest) GetBlockCount() uint64 {
 	return 0
 }
 
-func (x *EvictTrashRequest) GetIgnoresHiddenSnapshots() bool {
-	if x != nil {
-		return x.IgnoresHiddenSnapshots
-	}
-	return false
-}
-
 type EvictTrashResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks of those records in that volume before the request.
 	LargestBlockCount uint64 `protobuf:"varint,1,opt,name=largest_block_count,json=largestBlockCount,proto3" json:"largest_block_count,omitempty"`
 	FreedBlockCount   uint64 `protobuf:"varint,2,opt,name=freed_block_count,json=freedBlockCount,proto3" json:"freed_block_count,omitempty"`
-	// With ignores_hidden_snapshots, the snapshots of volume up to newest_snapshot may still retain the freed blocks.
-	Volume         uint64 `protobuf:"fixed64,3,opt,name=volume,proto3" json:"volume,omitempty"`
-	NewestSnapshot uint64 `protobuf:"varint,4,opt,name=newest_snapshot,json=newestSnapshot,proto3" json:"newest_snapshot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The trashed blocks of the shard that can be evicted only after the mirror's next round.
+	AwaitedBlockCount uint64 `protobuf:"varint,5,opt,name=awaited_block_count,json=awaitedBlockCount,proto3" json:"awaited_block_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EvictTrashResponse) Reset() {
@@ -398,16 +388,9 @@ func (x *EvictTrashResponse) GetFreedBlockCount() uint64 {
 	return 0
 }
 
-func (x *EvictTrashResponse) GetVolume() uint64 {
+func (x *EvictTrashResponse) GetAwaitedBlockCount() uint64 {
 	if x != nil {
-		return x.Volume
-	}
-	return 0
-}
-
-func (x *EvictTrashResponse) GetNewestSnapshot() uint64 {
-	if x != nil {
-		return x.NewestSnapshot
+		return x.AwaitedBlockCount
 	}
 	return 0
 }
@@ -434,17 +417,15 @@ const file_trash_proto_rawDesc = "" +
 	"through_id\x18\x03 \x01(\x04R\tthroughId\x12!\n" +
 	"\fdevice_proof\x18\x04 \x01(\fR\vdeviceProof\"(\n" +
 	"\x12PurgeTrashResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04more\"\x84\x01\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"J\n" +
 	"\x11EvictTrashRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\x04R\n" +
-	"blockCount\x128\n" +
-	"\x18ignores_hidden_snapshots\x18\x03 \x01(\bR\x16ignoresHiddenSnapshots\"\xb1\x01\n" +
+	"blockCount\"\xa0\x01\n" +
 	"\x12EvictTrashResponse\x12.\n" +
 	"\x13largest_block_count\x18\x01 \x01(\x04R\x11largestBlockCount\x12*\n" +
-	"\x11freed_block_count\x18\x02 \x01(\x04R\x0ffreedBlockCount\x12\x16\n" +
-	"\x06volume\x18\x03 \x01(\x06R\x06volume\x12'\n" +
-	"\x0fnewest_snapshot\x18\x04 \x01(\x04R\x0enewestSnapshotB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x11freed_block_count\x18\x02 \x01(\x04R\x0ffreedBlockCount\x12.\n" +
+	"\x13awaited_block_count\x18\x05 \x01(\x04R\x11awaitedBlockCountB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_trash_proto_rawDescOnce sync.Once

@@ -294,16 +294,6 @@ func (m *EvictTrashRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IgnoresHiddenSnapshots {
-		i--
-		if m.IgnoresHiddenSnapshots {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.BlockCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCount))
 		i--
@@ -347,16 +337,10 @@ func (m *EvictTrashResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NewestSnapshot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestSnapshot))
+	if m.AwaitedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedBlockCount))
 		i--
-		dAtA[i] = 0x20
-	}
-	if m.Volume != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Volume))
-		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x28
 	}
 	if m.FreedBlockCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedBlockCount))
@@ -474,9 +458,6 @@ func (m *EvictTrashRequest) SizeVT() (n int) {
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
-	if m.IgnoresHiddenSnapshots {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -493,11 +474,8 @@ func (m *EvictTrashResponse) SizeVT() (n int) {
 	if m.FreedBlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreedBlockCount))
 	}
-	if m.Volume != 0 {
-		n += 9
-	}
-	if m.NewestSnapshot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewestSnapshot))
+	if m.AwaitedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedBlockCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1121,26 +1099,6 @@ func (m *EvictTrashRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresHiddenSnapshots", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IgnoresHiddenSnapshots = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1230,21 +1188,11 @@ func (m *EvictTrashResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Volume", wireType)
-			}
-			m.Volume = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Volume = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NewestSnapshot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedBlockCount", wireType)
 			}
-			m.NewestSnapshot = 0
+			m.AwaitedBlockCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1254,7 +1202,7 @@ func (m *EvictTrashResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NewestSnapshot |= uint64(b&0x7F) << shift
+				m.AwaitedBlockCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/base/timing"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/placement"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
 
@@ -29,6 +31,8 @@ const (
 	trashReleaseDelay = 5 * time.Second
 	// trashCallTimeout bounds how long a shard without a quorum delays the eviction from the others.
 	trashCallTimeout = 3 * time.Second
+	// mirrorRoundTimeout is how long puts wait for the round after which more can be evicted. They then fail with NoSpace before their own timeout.
+	mirrorRoundTimeout = timing.CallTimeout / 2
 )
 
 func (s *service) handleRecordTrashAudit(ctx context.Context, caller rpc.Peer, entry *wire.AuditEntry) (*wire.Empty, error) {
@@ -45,32 +49,44 @@ func (w *auditWriter) recordTrash(entry *wire.AuditEntry) {
 // runTrashEviction maintains s.isTrashEmpty, and evicts, until the term ends.
 func (s *service) runTrashEviction(ctx context.Context) {
 	defer s.isTrashEmpty.Store(false)
-	var lastTrashTime time.Time
-	mirrored := mirroredTrash{service: s}
+	var lastTrashTime, roundDeadline time.Time
+	var lastAwaitedCount uint64
 	for now := range periodic.ImmediateTicks(ctx, trashPollInterval) {
 		var missingCount uint64
 		if current := s.leader.Load(); current != nil {
 			heartbeats, _ := current.copyHeartbeats()
 			missingCount = countMissingBlocks(s.placementMap.Load(), heartbeats)
 		}
-		blockCount := s.config.CountTrashBlocks(ctx)
-		hasMirror := mirrored.refreshState(now)
-		// The trash that hidden snapshots retain is counted only in a shortage, and assumed until then.
-		if blockCount > 0 || hasMirror && (missingCount == 0 || mirrored.expectsRelease(now)) {
+		blockCount, hasMirror := s.config.CountTrashBlocks(ctx), s.hasMirroredVolume()
+		// The trash that hidden snapshots have is counted only in a shortage, and assumed until then.
+		if blockCount > 0 || hasMirror && (missingCount == 0 || now.Before(roundDeadline)) {
 			lastTrashTime = now
 		}
 		s.isTrashEmpty.Store(now.Sub(lastTrashTime) > trashReleaseDelay)
-		if missingCount == 0 {
+		if missingCount == 0 || blockCount == 0 && !hasMirror {
+			lastAwaitedCount = 0
 			continue
 		}
-		if blockCount > 0 {
-			missingCount = s.evictTrash(ctx, missingCount, nil)
+		hasOffer, awaitedCount := s.evictTrash(ctx, missingCount)
+		if awaitedCount > 0 && awaitedCount != lastAwaitedCount {
+			roundDeadline = now.Add(mirrorRoundTimeout)
 		}
-		if hasEvicted := hasMirror && mirrored.evictBlocks(ctx, missingCount); hasEvicted || blockCount > 0 {
+		if lastAwaitedCount = awaitedCount; hasOffer || blockCount > 0 {
 			lastTrashTime = time.Now()
 			_ = periodic.Sleep(ctx, trashEvictionPause) // The loop ends with ctx.
 		}
 	}
+}
+
+func (s *service) hasMirroredVolume() (isFound bool) {
+	_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure ends the term.
+		scanPrefix(reader, []byte{prefixMirroredVolume}, nil, func(_, _ []byte) bool {
+			isFound = true
+			return false
+		})
+		return nil
+	})
+	return isFound
 }
 
 // countMissingBlocks returns the number of blocks whose deletion restores the margin of every storage server. It is 0
@@ -107,13 +123,13 @@ func countMissingBlocks(placementMap *wire.PlacementMap, heartbeats map[string]h
 	return blockCount
 }
 
-// evictTrash frees blockCount blocks, each time from the volume that then has the most. It returns the number for which no shard
-// has records. If mirrored is not nil, it also evicts the records that only hidden snapshots retain, and reports them to mirrored.
-func (s *service) evictTrash(ctx context.Context, blockCount uint64, mirrored *mirroredTrash) (remainingCount uint64) {
+// evictTrash frees blockCount blocks, each time from the volume that then has the most. It reports whether a shard had such
+// blocks. If they were too few, it returns the sum of wire.EvictTrashResponse.AwaitedBlockCount.
+func (s *service) evictTrash(ctx context.Context, blockCount uint64) (hasOffer bool, awaitedCount uint64) {
 	callShard := func(index int, blockCount uint64) (*wire.EvictTrashResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, s.config.Router.ExtendTimeout(trashCallTimeout))
 		defer cancel()
-		return routing.Call(ctx, s.config.Router, uint32(index+1), wire.EvictTrash, &wire.EvictTrashRequest{Shard: uint32(index + 1), BlockCount: blockCount, IgnoresHiddenSnapshots: mirrored != nil})
+		return routing.Call(ctx, s.config.Router, uint32(index+1), wire.EvictTrash, &wire.EvictTrashRequest{Shard: uint32(index + 1), BlockCount: blockCount})
 	}
 	for blockCount > 0 {
 		offers := make([]*wire.EvictTrashResponse, s.config.Router.GetShardCount())
@@ -126,20 +142,18 @@ func (s *service) evictTrash(ctx context.Context, blockCount uint64, mirrored *m
 			return cmp.Compare(a.GetLargestBlockCount(), b.GetLargestBlockCount())
 		})
 		if largest.GetLargestBlockCount() == 0 {
-			return blockCount
-		}
-		response, err := callShard(slices.Index(offers, largest), blockCount)
-		if err != nil {
-			s.config.Logger.Warn("eviction from the trash failed", "error", err)
-			if mirrored != nil {
-				mirrored.recordEviction(largest, min(blockCount, largest.LargestBlockCount), true)
+			for _, offer := range offers {
+				awaitedCount += offer.GetAwaitedBlockCount()
 			}
 			break
 		}
-		if mirrored != nil {
-			mirrored.recordEviction(response, response.FreedBlockCount, false)
+		hasOffer = true
+		response, err := callShard(slices.Index(offers, largest), blockCount)
+		if err != nil {
+			s.config.Logger.Warn("eviction from the trash failed", "error", err)
+			break
 		}
 		blockCount -= min(blockCount, response.FreedBlockCount)
 	}
-	return 0
+	return hasOffer, awaitedCount
 }

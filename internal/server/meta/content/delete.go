@@ -2,6 +2,7 @@ package content
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -14,9 +15,12 @@ type Tombstone struct {
 	// Sequence increases with each tombstone of the namespace's shard.
 	Sequence uint64
 	Key      FileKey
-	// TrashVersion, unless it is 0, orders a wire.TrashMark instead.
+	// TrashVersion, unless it is 0 or UnnamedTrashVersion, orders a wire.TrashMark instead.
 	TrashVersion uint64
 }
+
+// UnnamedTrashVersion orders the deletion of a file that has a name in no snapshot, so none keeps its last state.
+const UnnamedTrashVersion uint64 = math.MaxUint64
 
 // GetTombstoneCursor returns the sequence through which this shard has applied the tombstones of
 // sourceShard.
@@ -35,6 +39,9 @@ func (b *Batch) DeleteFiles(command *wire.DeleteFilesCommand) error {
 	}
 	for index, key := range keys {
 		if index >= len(command.TrashVersions) || command.TrashVersions[index] == 0 {
+			b.deleteFile(key)
+		} else if command.TrashVersions[index] == UnnamedTrashVersion {
+			b.omitFromSnapshots(key)
 			b.deleteFile(key)
 		} else if err := b.MarkTrash(&wire.MarkTrashCommand{Mark: &wire.TrashMark{FileKey: key.Encode(), IsTrashed: true, Version: command.TrashVersions[index]}}); err != nil {
 			return err

@@ -62,6 +62,14 @@ func (e *editor) preserveState(fence *VolumeFence) {
 	}
 }
 
+// omitFromSnapshots makes the snapshots that share the live state of a file lack the file.
+func (b *Batch) omitFromSnapshots(file FileKey) {
+	e, fence, key := b.editFile(file), LoadVolumeFence(b.tx, file.Volume), makeFileKey(prefixFile, file)
+	if e.checkExists() == nil && fence.NeedsVersion(b.tx, key) {
+		fence.Preserve(b.tx, key, nil)
+	}
+}
+
 // checkDeletable refuses to delete files of a frozen volume: the shard of its tree may have been cut before
 // they lost their names.
 // It also fails while one of the files has a read lease.

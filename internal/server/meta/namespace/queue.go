@@ -14,7 +14,7 @@ type queue []byte
 // queueItem is an orphan or a tombstone.
 type queueItem struct {
 	address
-	// trashVersion, unless it is 0, makes a tombstone mark the contents as trashed instead of deleting them.
+	// trashVersion is that of content.Tombstone.
 	trashVersion uint64
 }
 

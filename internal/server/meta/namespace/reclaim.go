@@ -35,12 +35,16 @@ func reclaimOrphans(tx kv.Writer, entry consensus.Entry, command *wire.Namespace
 }
 
 func (t treeWriter) deleteInode(file format.FileID, inode *wire.Inode, fileShard uint32) {
+	tombstone := queueItem{address: address{t.volume, file}}
+	if t.command.GetReleasesUnnamedFiles() && !t.isRetainedBySnapshot(file) {
+		tombstone.trashVersion = content.UnnamedTrashVersion
+	}
 	t.tx.Delete(t.encodeKey(prefixInode, file))
 	if key := t.encodeKey(prefixExtendedAttributes, file); t.tx.Get(key) != nil {
 		t.tx.Delete(key)
 	}
 	if inode.Type == wire.Inode_FILE {
-		getTombstoneQueue(fileShard).addItem(t.tx, queueItem{address: address{t.volume, file}})
+		getTombstoneQueue(fileShard).addItem(t.tx, tombstone)
 	}
 }
 

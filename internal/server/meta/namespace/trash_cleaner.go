@@ -162,30 +162,46 @@ func (s *service) evictTrash(ctx context.Context, caller rpc.Peer, request *wire
 	if err != nil || len(trashes) == 0 {
 		return &wire.EvictTrashResponse{}, err
 	}
-	response, scope := &wire.EvictTrashResponse{}, reclaimableRecords
-	if request.IgnoresHiddenSnapshots {
-		scope = mirroredRecords
-	}
+	response, largest := &wire.EvictTrashResponse{}, evictionOffer{}
 	for _, trash := range trashes {
-		blockCount := trash.ReclaimableBlockCount
-		if scope == mirroredRecords && blockCount < trash.BlockCount {
-			if err := s.readLocalTrash(trash.volume, func(t treeReader) { blockCount = t.countTrashBlocks(scope) }); err != nil {
-				return nil, err
-			}
+		offer, err := s.computeEvictionOffer(trash)
+		if err != nil {
+			return nil, err
 		}
-		if blockCount > response.LargestBlockCount {
-			response.Volume, response.LargestBlockCount = trash.volume, blockCount
+		if response.AwaitedBlockCount += offer.awaitedBlockCount; offer.blockCount > largest.blockCount {
+			largest = offer
 		}
 	}
-	if response.LargestBlockCount == 0 {
+	if response.LargestBlockCount = largest.blockCount; largest.blockCount == 0 || request.BlockCount == 0 {
 		return response, nil
 	}
-	response.FreedBlockCount, err = s.evictRecords(ctx, response.Volume, scope, 0, min(request.BlockCount, response.LargestBlockCount), "the storage servers lack space")
+	response.FreedBlockCount, err = s.evictRecords(ctx, largest.volume, largest.scope, 0, min(request.BlockCount, largest.blockCount), "the storage servers lack space")
 	if response.FreedBlockCount > 0 {
 		_ = (&cleaner{service: s, shard: request.Shard}).deliverAllTombstones(ctx) // Puts may be waiting. The next pass repeats a failed delivery.
 	}
-	if err == nil && scope == mirroredRecords {
-		err = s.readLocalTrash(response.Volume, func(t treeReader) { response.NewestSnapshot = t.getNewestSnapshotID() })
-	}
 	return response, err
+}
+
+// evictionOffer has an upper bound of the blocks that the records of a scope free, which is 0 if they free none. It then
+// counts those that a hidden snapshot retains as awaited.
+type evictionOffer struct {
+	volume, blockCount, awaitedBlockCount uint64
+	scope                                 recordScope
+}
+
+func (s *service) computeEvictionOffer(trash volumeTrash) (evictionOffer, error) {
+	offer := evictionOffer{volume: trash.volume, blockCount: trash.ReclaimableBlockCount, scope: reclaimableRecords}
+	if offer.blockCount == trash.BlockCount || !s.features.HasLevel(format.FeatureLevel4) {
+		return offer, nil
+	}
+	var blockCount uint64
+	if err := s.readLocalTrash(trash.volume, func(t treeReader) { blockCount = t.countTrashBlocks(mirroredRecords) }); err != nil || blockCount <= offer.blockCount {
+		return offer, err
+	}
+	offer = evictionOffer{volume: trash.volume, awaitedBlockCount: blockCount, scope: mirroredRecords}
+	_, err := s.selectOldestRecords(trash.volume, mirroredRecords, func(*wire.TrashRecord, uint64) bool {
+		offer.blockCount, offer.awaitedBlockCount = blockCount, 0
+		return false
+	})
+	return offer, err
 }

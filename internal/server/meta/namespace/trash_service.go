@@ -165,7 +165,7 @@ const (
 	allRecords recordScope = iota
 	// reclaimableRecords are those of the regular files that no snapshot has.
 	reclaimableRecords
-	// mirroredRecords are those of the regular files that at most hidden snapshots have.
+	// mirroredRecords are those of the regular files that at most hidden snapshots have, and without a name. It needs feature level 4.
 	mirroredRecords
 )
 
@@ -186,8 +186,11 @@ func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept f
 				if nextID = record.Id + 1; scope != allRecords && !t.canFreeBlocks(file, scope) {
 					continue
 				}
-				recordCounts[file]++
-				if inode := t.findInode(file); inode.GetTrashCount() == recordCounts[file] {
+				inode := t.findInode(file)
+				if scope == mirroredRecords && inode.GetTrashBlockCount() == 0 {
+					continue // The orphan queue would delete it later, and a hidden snapshot keep it.
+				}
+				if recordCounts[file]++; inode.GetTrashCount() == recordCounts[file] {
 					blockCount = inode.TrashBlockCount
 				}
 				if len(ids) == wire.MaxPurgedRecords || !accept(record, blockCount) {
@@ -203,10 +206,10 @@ func (s *service) selectOldestRecords(volume uint64, scope recordScope, accept f
 
 // eraseRecords proposes at least one command, which updates the summary even without IDs.
 func (s *service) eraseRecords(ctx context.Context, volume uint64, ids []uint64) error {
-	for {
+	for hasLevel4 := s.features.HasLevel(format.FeatureLevel4); ; {
 		count := min(len(ids), cleanupBatchSize)
 		purge := &wire.NamespaceCommand_PurgeTrash{PurgeTrash: &wire.NamespaceCommand_TrashRecords{Volume: volume, Ids: ids[:count]}}
-		_, err := s.proposeCommand(ctx, s.getVolumeShard(volume), &wire.NamespaceCommand{Command: purge, ShardCount: s.ShardCount})
+		_, err := s.proposeCommand(ctx, s.getVolumeShard(volume), &wire.NamespaceCommand{Command: purge, ShardCount: s.ShardCount, ReleasesUnnamedFiles: hasLevel4})
 		if ids = ids[count:]; err != nil || len(ids) == 0 {
 			return err
 		}

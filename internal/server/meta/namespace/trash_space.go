@@ -3,9 +3,13 @@ package namespace
 // A snapshot retains the blocks of every file whose inode it has, including one that is already trashed. The other
 // trashed blocks are reclaimable. They are summed by Inode.trash_snapshot, so that creating or dropping a snapshot
 // changes no inode.
+//
+// The mirror copies no file without a name. So from feature level 4 on, a hidden snapshot retains only those that have one in it.
+// The sums do not tell those apart, and a shortage of space searches the records instead.
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -51,7 +55,7 @@ func (t treeReader) getNewestRetainingID(scope recordScope) uint64 {
 	return t.getNewestSnapshotID()
 }
 
-// countTrashBlocks returns the blocks of the trashed inodes in scope, which is not allRecords.
+// countTrashBlocks returns the blocks of the trashed inodes in scope, which is not allRecords. For mirroredRecords it is an upper bound.
 func (t treeReader) countTrashBlocks(scope recordScope) (blockCount uint64) {
 	t.reader.Scan(t.encodeTrashSnapshotKey(t.getNewestRetainingID(scope)), kv.GetPrefixEnd(encodeVolumePrefix(prefixTrashSnapshot, uint64(t.volume))), func(_, value []byte) bool {
 		blockCount += binary.BigEndian.Uint64(value)
@@ -63,9 +67,21 @@ func (t treeReader) countTrashBlocks(scope recordScope) (blockCount uint64) {
 // canFreeBlocks reports whether an inode that exists is a regular file in scope. The record of a directory frees
 // nothing, and its entries need it for their paths.
 func (t treeReader) canFreeBlocks(file format.FileID, scope recordScope) bool {
-	newestID := t.getNewestRetainingID(scope)
-	return t.findInode(file).GetType() == wire.Inode_FILE &&
-		(newestID == 0 || snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) >= newestID)
+	if t.findInode(file).GetType() != wire.Inode_FILE {
+		return false
+	}
+	if scope == mirroredRecords {
+		return !t.isRetainedBySnapshot(file)
+	}
+	newestID := t.getNewestSnapshotID()
+	return newestID == 0 || snapshot.FindNewestWithout(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file)) >= newestID
+}
+
+// isRetainedBySnapshot reports whether a visible snapshot has the inode of file, or a hidden one has a name for it.
+func (t treeReader) isRetainedBySnapshot(file format.FileID) bool {
+	return snapshot.ContainsValue(t.reader, uint64(t.volume), t.encodeKey(prefixInode, file), func(id uint64, inode []byte) bool {
+		return !format.IsHiddenSnapshot(id) || wire.DecodeStored[wire.Inode](inode).LinkCount > 0
+	})
 }
 
 // setTrashBlockCount changes inode, which the caller stores, and the totals.
@@ -99,8 +115,11 @@ func RecountReclaimableTrash(tx kv.Writer, volume format.VolumeID) {
 	}
 }
 
-// retainedRange says that no record below endID can free blocks.
-type retainedRange struct{ snapshotID, endID uint64 }
+// retainedRange says that no record below endID can free blocks while the volume has these snapshots.
+type retainedRange struct {
+	snapshotIDs []uint64
+	endID       uint64
+}
 
 type retainedRangeKey struct {
 	volume uint64
@@ -115,8 +134,8 @@ func (s *service) findFirstReclaimableID(volume uint64, scope recordScope) (_ ui
 	retained, _ := stored.(retainedRange)
 	for more := true; more && err == nil; s.retainedRanges.Store(key, retained) {
 		err = s.readLocalTrash(volume, func(t treeReader) {
-			if newestID := t.getNewestRetainingID(scope); newestID != retained.snapshotID {
-				retained = retainedRange{snapshotID: newestID}
+			if ids := snapshot.ListIDs(t.reader, volume); !slices.Equal(ids, retained.snapshotIDs) {
+				retained = retainedRange{snapshotIDs: ids}
 			}
 			records := t.scanTrash(max(retained.endID, t.loadTrashSummary().FirstId), viewsPerLock)
 			more = len(records) == viewsPerLock

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -34,24 +35,48 @@ func FindNewestWithout(live kv.Reader, volume uint64, key []byte) uint64 {
 	return 0
 }
 
+// ContainsValue reports whether matches accepts the value of key in any snapshot of volume that has the key.
+func ContainsValue(live kv.Reader, volume uint64, key []byte, matches func(id uint64, value []byte) bool) bool {
+	var value []byte
+	var lastID uint64
+	for _, id := range loadIDs(live, volume) {
+		if id > lastID {
+			value, lastID = reader{live, id}.findVersion(key)
+		}
+		if value != nil && matches(id, value) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListIDs returns the snapshots of volume, ascending.
+func ListIDs(live kv.Reader, volume uint64) []uint64 { return loadIDs(live, volume) }
+
 // newMissingError avoids NotFound, which would tell a client that the snapshot lacks a name.
 func newMissingError(volume, id uint64) error {
 	return errcode.New(errcode.FileDeleted, "snapshot %d of volume %016x does not exist", id, volume)
 }
 
 // Get implements kv.Reader.
-func (r reader) Get(key []byte) (value []byte) {
-	hasVersion := false
-	r.live.Scan(makeVersionKey(key, r.id), makeVersionKey(key, math.MaxUint64), func(_, version []byte) bool {
-		if hasVersion = true; len(version) > 0 {
+func (r reader) Get(key []byte) []byte {
+	value, _ := r.findVersion(key)
+	return value
+}
+
+// findVersion returns the value of key, which the snapshots through lastID share.
+func (r reader) findVersion(key []byte) (value []byte, lastID uint64) {
+	lastID = math.MaxUint64
+	r.live.Scan(makeVersionKey(key, r.id), makeVersionKey(key, lastID), func(versionKey, version []byte) bool {
+		if lastID = binary.BigEndian.Uint64(versionKey[len(versionKey)-8:]); len(version) > 0 {
 			value = version
 		}
 		return false
 	})
-	if !hasVersion {
-		return r.live.Get(key)
+	if lastID == math.MaxUint64 {
+		value = r.live.Get(key)
 	}
-	return value
+	return value, lastID
 }
 
 // Scan implements kv.Reader for an upper bound from kv.GetPrefixEnd.
