@@ -194,6 +194,9 @@ func (s *Server) recordPeerSite(ctx context.Context, peer *wire.Site) error {
 	changeSite := func(command *wire.SiteCommand) error {
 		ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
 		defer cancel()
+		if s.features.HasLevel(format.FeatureLevel4) { // This server's replica may lack a change of the peer.
+			command.PeerId = peer.ClusterId
+		}
 		_, err := routing.Call(ctx, s.router, format.ClusterGroup, wire.ChangeSite, command)
 		return err
 	}
