@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/base/atomicfile"
@@ -24,17 +25,27 @@ import (
 // backupConcurrency stays below a cluster's limit of temporary snapshots.
 const backupConcurrency = 16
 
-// keepChanges prepares a fenced former primary, m.standby, to follow its successor. It can be repeated.
-func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
-	if err := m.standby.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "a failback"); err != nil {
-		return err
+// prepareFailback fences a former primary, m.standby, and keeps its changes as its only mirror. It returns that cluster's site.
+func (m *mirror) prepareFailback(ctx context.Context, primary *wire.Site, takesOver bool) (_ *wire.Site, err error) {
+	if levelErr := m.standby.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "a failback"); levelErr != nil {
+		return nil, cmp.Or(fenceSite(ctx, m.standby, primary.ClusterId, primary.Epoch), levelErr)
 	}
-	// The fence has ended the session of an earlier attempt, in which a backup would lose its temporary snapshot.
-	sessionID, err := m.standby.GetSessionID(ctx)
+	if m.session, err = m.standby.GetSessionID(ctx); err != nil {
+		return nil, err
+	}
+	fenced, err := m.changeStandby(ctx, &wire.SiteCommand{PeerId: primary.ClusterId, TakesOver: takesOver, Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: primary.Epoch}})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m.standby.DiscardSession(sessionID)
+	if err = m.keepChanges(ctx, primary); err != nil { // The session's end releases the cluster, and the snapshots of failed backups.
+		m.standby.DiscardSession(m.session)
+		_, _ = session.CallCluster(ctx, m.standby.Client, wire.CloseSession, &wire.SessionRequest{Id: m.session}) // Otherwise it expires.
+	}
+	return fenced.Site, err
+}
+
+// keepChanges prepares a fenced former primary to follow its successor. It can be repeated.
+func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 	volumes, err := ListVolumes(ctx, m.standby)
 	successors, successorsErr := indexVolumes(ctx, m.primary)
 	changed, changedErr := listChangedVolumes(ctx, m.standby)
@@ -62,7 +73,7 @@ func (m *mirror) keepChanges(ctx context.Context, primary *wire.Site) error {
 			}
 		}
 		request.NeedsSnapshot = request.NeedsSnapshot || checkpoint == 0
-		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: request}}); err != nil {
+		if _, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: request}}); err != nil {
 			return fmt.Errorf("volume %q: %w", volume.Name, err)
 		}
 		if request.NeedsSnapshot && !request.IsForked {
@@ -91,7 +102,7 @@ func (m *mirror) chooseCheckpoint(ctx context.Context, volume, successor *wire.M
 func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volume, volume, successor *wire.MirroredVolume, epoch uint32) error {
 	if volume.IsDeleted && request.IsDiverged { // The successor's catalog deletes it again, if it has that deletion.
 		undeletion := &wire.SiteCommand_Volume{Id: volume.Id, Undeletes: true}
-		if _, err := changeSite(ctx, m.standby, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: undeletion}}); err != nil {
+		if _, err := m.changeStandby(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_KeepChanges{KeepChanges: undeletion}}); err != nil {
 			return err
 		}
 		volume.IsDeleted = false
@@ -183,7 +194,7 @@ func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, 
 				continue
 			}
 		}
-		if retry.IsTransient(err) || errors.Is(err, errcode.SessionExpired) {
+		if retry.IsTransient(err) || errors.Is(err, errcode.SessionExpired) || errors.Is(err, errcode.Conflict) {
 			return fmt.Errorf("write %s: %w", path, err)
 		} else if err != nil {
 			return errcode.New(errcode.InvalidArgument, "write %s: %v", path, err)
@@ -193,18 +204,44 @@ func (m *mirror) backUpVolume(ctx context.Context, volume *wire.MirroredVolume, 
 	return nil
 }
 
+// writeBackup replaces path only by a backup that was whole while this mirror owned the cluster. A later owner may delete its source.
 func (m *mirror) writeBackup(ctx context.Context, source backup.Source, path string) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	output, err := os.Create(path + ".partial")
+	output, err := createPartialFile(path, m.session)
 	if err != nil {
 		return err
 	}
 	_, err = backup.Write(ctx, m.standby, source, output)
-	if err := errors.Join(err, output.Sync(), output.Close()); err != nil {
+	err = errors.Join(err, output.Sync(), output.Close())
+	if err := cmp.Or(m.checkFailbackOwner(ctx), err); err != nil {
 		_ = os.Remove(output.Name()) // No attempt resumes it.
 		return err
 	}
-	return cmp.Or(os.Rename(output.Name(), path), atomicfile.SyncDirectory(filepath.Dir(path)))
+	if err := os.Rename(output.Name(), path); err != nil {
+		return cmp.Or(m.checkFailbackOwner(ctx), err)
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(path))
+}
+
+func (m *mirror) checkFailbackOwner(ctx context.Context) error {
+	site, err := GetSite(ctx, m.standby)
+	if err == nil && (site.Role != wire.Site_FENCED || site.OwnerSession != m.session) {
+		return errcode.New(errcode.Conflict, "session %d no longer owns the former primary", m.session)
+	}
+	return err
+}
+
+// createPartialFile creates the temporary file of a session for path, and removes those of earlier sessions, which may still be open.
+func createPartialFile(path string, sessionID uint64) (*os.File, error) {
+	directory, prefix := filepath.Dir(path), filepath.Base(path)+"."
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s%016x.partial", prefix, sessionID)
+	entries, _ := os.ReadDir(directory) // A file that stays only takes space.
+	for _, entry := range entries {
+		if other := entry.Name(); strings.HasPrefix(other, prefix) && strings.HasSuffix(other, ".partial") && other < name {
+			_ = os.Remove(filepath.Join(directory, other))
+		}
+	}
+	return os.Create(filepath.Join(directory, name))
 }

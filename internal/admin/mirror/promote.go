@@ -159,7 +159,7 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		}
 	}
 	downtime = time.Since(fenceTime)
-	_, _ = fenceSite(ctx, primary, m.site.ClusterId, epoch) // It is fenced already, and the next mirror repeats this.
+	_ = fenceSite(ctx, primary, m.site.ClusterId, epoch) // It is fenced already, and the next mirror repeats this.
 	return downtime, nil
 }
 

@@ -26,7 +26,7 @@ func changeSite(ctx context.Context, c *client.Client, command *wire.SiteCommand
 		command.DeviceProof, command.CreatorApproval = c.SignDeviceProof(c.Meta().GetCachedCluster().Placement.GetClusterId()), c.Config().Trust.CreatorApproval
 	}
 	if !c.HasCachedMetaFeatureLevel(format.FeatureLevel4) {
-		command.PeerId = 0
+		command.PeerId, command.TakesOver = 0, false
 	}
 	method := wire.ChangeSite
 	switch command.Command.(type) {
@@ -50,9 +50,9 @@ func detachStandby(ctx context.Context, primary *client.Client, standbyID uint64
 }
 
 // fenceSite returns once a former primary takes no more changes. The cluster with peerID has started epoch.
-func fenceSite(ctx context.Context, c *client.Client, peerID uint64, epoch uint32) (*wire.Site, error) {
-	response, err := changeSite(ctx, c, &wire.SiteCommand{PeerId: peerID, Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
-	return response.GetSite(), err
+func fenceSite(ctx context.Context, c *client.Client, peerID uint64, epoch uint32) error {
+	_, err := changeSite(ctx, c, &wire.SiteCommand{PeerId: peerID, Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
+	return err
 }
 
 // ListVolumes returns the volumes and groups of a cluster, in the order of their names.
@@ -127,7 +127,7 @@ var errRivals error = errcode.New(errcode.InvalidArgument, "both clusters were p
 
 // checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
 // It changes a cluster only if that has the other as its peer, and if primary has no third one.
-func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*wire.Site, error) {
+func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site, takesOver bool) (*wire.Site, error) {
 	isPaired, peerErr := standby.PeerId == primary.ClusterId, primary.CheckStandby(standby.ClusterId)
 	switch {
 	case primary.ClusterId == standby.ClusterId:
@@ -141,14 +141,14 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 	case isPaired && primary.PeerId == 0 && standby.Epoch > primary.Epoch:
 		return nil, errcode.New(errcode.InvalidArgument, "the standby was detached and then promoted, expected an empty cluster; create one with --standby-of")
 	case isPaired && primary.IsRivalOf(standby):
-		_, primaryErr := fenceSite(ctx, m.primary, standby.ClusterId, primary.GetFencingEpoch(standby))
-		_, standbyErr := fenceSite(ctx, m.standby, primary.ClusterId, standby.GetFencingEpoch(primary))
+		primaryErr := fenceSite(ctx, m.primary, standby.ClusterId, primary.GetFencingEpoch(standby))
+		standbyErr := fenceSite(ctx, m.standby, primary.ClusterId, standby.GetFencingEpoch(primary))
 		return nil, cmp.Or(primaryErr, standbyErr, errRivals)
 	case isPaired && primary.Role == wire.Site_FENCED && standby.Role == wire.Site_FENCED && primary.Epoch == standby.Epoch:
 		return nil, errRivals
 	case isPaired && standby.Epoch > primary.Epoch || primary.Role == wire.Site_FENCED && !primary.IsPlanned:
 		if isPaired {
-			if _, err := fenceSite(ctx, m.primary, standby.ClusterId, standby.Epoch); err != nil {
+			if err := fenceSite(ctx, m.primary, standby.ClusterId, standby.Epoch); err != nil {
 				return nil, err
 			}
 		}
@@ -156,11 +156,7 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site) (*w
 	case !isPaired && (standby.VolumeCount > 0 || standby.IsUsed || standby.PeerId != 0):
 		return nil, errcode.New(errcode.InvalidArgument, "the standby has or has had volumes or another peer, expected an empty cluster; create one with --standby-of")
 	case isPaired && standby.Role != wire.Site_STANDBY:
-		fenced, err := fenceSite(ctx, m.standby, primary.ClusterId, primary.Epoch)
-		if err == nil {
-			err = m.keepChanges(ctx, primary)
-		}
-		return fenced, err
+		return m.prepareFailback(ctx, primary, takesOver)
 	}
 	return standby, nil
 }
@@ -181,7 +177,7 @@ func (m *mirror) attach(ctx context.Context, takesOver bool) error {
 	if err != nil {
 		return err
 	}
-	if standby, err = m.checkPair(ctx, primary, standby); err != nil {
+	if standby, err = m.checkPair(ctx, primary, standby, takesOver); err != nil {
 		return err
 	}
 	attached, err := m.reportStandby(ctx, standby)

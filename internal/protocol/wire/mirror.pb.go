@@ -89,7 +89,7 @@ type Site struct {
 	IsPlanned bool `protobuf:"varint,5,opt,name=is_planned,json=isPlanned,proto3" json:"is_planned,omitempty"`
 	// In a primary: the catalog log lacks the records through this position.
 	TrimmedPosition uint64 `protobuf:"varint,6,opt,name=trimmed_position,json=trimmedPosition,proto3" json:"trimmed_position,omitempty"`
-	// The next five are for a standby. Only this session can change it.
+	// The next five are for a standby. Only this session can change it, or prepare a fenced cluster for a failback.
 	OwnerSession uint64         `protobuf:"varint,7,opt,name=owner_session,json=ownerSession,proto3" json:"owner_session,omitempty"`
 	Catalog      *CatalogCursor `protobuf:"bytes,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// The recovery numbers of the primary and the standby when they were paired.
@@ -1043,7 +1043,9 @@ type SiteCommand struct {
 	// Set by the server from level 4 on: the level that every metadata server has.
 	FeatureLevel uint32 `protobuf:"varint,41,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// With that level, and unless it is 0: the command fails if the cluster has another peer than this one.
-	PeerId        uint64 `protobuf:"fixed64,42,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	PeerId uint64 `protobuf:"fixed64,42,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	// For learn_epoch with a session: as Peer.takes_over.
+	TakesOver     bool `protobuf:"varint,43,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1282,13 @@ func (x *SiteCommand) GetPeerId() uint64 {
 	return 0
 }
 
+func (x *SiteCommand) GetTakesOver() bool {
+	if x != nil {
+		return x.TakesOver
+	}
+	return false
+}
+
 type isSiteCommand_Command interface {
 	isSiteCommand_Command()
 }
@@ -1314,12 +1323,12 @@ type SiteCommand_Fence struct {
 }
 
 type SiteCommand_LearnEpoch struct {
-	// Fences a primary of a lower epoch.
+	// Fences a primary of a lower epoch. From feature level 4 on, a session becomes the owner of the fenced cluster, for its failback.
 	LearnEpoch uint32 `protobuf:"varint,7,opt,name=learn_epoch,json=learnEpoch,proto3,oneof"`
 }
 
 type SiteCommand_KeepChanges struct {
-	// Prepares a volume of a fenced cluster for follow.
+	// Prepares a volume of a fenced cluster for follow. From that level on, a session must be the owner.
 	KeepChanges *SiteCommand_Volume `protobuf:"bytes,8,opt,name=keep_changes,json=keepChanges,proto3,oneof"`
 }
 
@@ -2463,7 +2472,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12-\n" +
 	"\x12includes_snapshots\x18( \x01(\bR\x11includesSnapshots\"P\n" +
 	"\x1bListMirroredVolumesResponse\x121\n" +
-	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\x9b\r\n" +
+	"\avolumes\x18\x01 \x03(\v2\x17.blindfs.MirroredVolumeR\avolumes\"\xba\r\n" +
 	"\vSiteCommand\x12B\n" +
 	"\x0eattach_standby\x18\x01 \x01(\v2\x19.blindfs.SiteCommand.PeerH\x00R\rattachStandby\x12B\n" +
 	"\rprepare_round\x18\x02 \x01(\v2\x1b.blindfs.SiteCommand.VolumeH\x00R\fprepareRound\x12J\n" +
@@ -2490,7 +2499,9 @@ const file_mirror_proto_rawDesc = "" +
 	"\x10creator_approval\x18\x16 \x01(\fR\x0fcreatorApproval\x12#\n" +
 	"\rmay_overwrite\x18\x17 \x01(\bR\fmayOverwrite\x12#\n" +
 	"\rfeature_level\x18) \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\apeer_id\x18* \x01(\x06R\x06peerId\x1a\xb5\x01\n" +
+	"\apeer_id\x18* \x01(\x06R\x06peerId\x12\x1d\n" +
+	"\n" +
+	"takes_over\x18+ \x01(\bR\ttakesOver\x1a\xb5\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x14\n" +

@@ -1197,6 +1197,18 @@ func (m *SiteCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.TakesOver {
+		i--
+		if m.TakesOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.PeerId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PeerId))
@@ -2746,6 +2758,9 @@ func (m *SiteCommand) SizeVT() (n int) {
 	}
 	if m.PeerId != 0 {
 		n += 10
+	}
+	if m.TakesOver {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6621,6 +6636,26 @@ func (m *SiteCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PeerId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesOver = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LearnAddresses", wireType)

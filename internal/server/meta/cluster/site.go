@@ -5,6 +5,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -102,6 +103,7 @@ func changeSite(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) err
 	if err := site.CheckStandby(request.PeerId); err != nil && request.PeerId != 0 && request.FeatureLevel >= format.FeatureLevel4 {
 		return err
 	}
+	hasSession := request.Session != 0 && request.FeatureLevel >= format.FeatureLevel4
 	switch command := request.Command.(type) {
 	case *wire.SiteCommand_AttachStandby:
 		return attachStandby(site, command.AttachStandby)
@@ -122,12 +124,21 @@ func changeSite(tx *auditWriter, site *wire.Site, request *wire.SiteCommand) err
 		if command.LearnEpoch > site.Epoch && command.LearnEpoch < format.MaxSiteEpoch && checkSource(site) == nil {
 			site.Role, site.Epoch, site.IsPlanned = wire.Site_FENCED, command.LearnEpoch, false
 		}
+		if hasSession && site.Role == wire.Site_FENCED {
+			if err := checkNoOtherOwner(tx, site, request.Session, request.TakesOver); err != nil {
+				return err
+			}
+			return replaceOwner(tx, site, request.Session)
+		}
 	case *wire.SiteCommand_LearnAddresses:
 		if err := validatePeer(command.LearnAddresses); err != nil || command.LearnAddresses.Id != site.PeerId {
 			return err
 		}
 		site.PeerAddresses = command.LearnAddresses.Addresses
 	case *wire.SiteCommand_KeepChanges:
+		if err := checkOwner(site, wire.Site_FENCED, request.Session); err != nil && hasSession {
+			return err
+		}
 		return keepChanges(tx, site, command.KeepChanges)
 	case *wire.SiteCommand_Follow:
 		return followPrimary(tx, site, command.Follow, request.Session)
@@ -222,8 +233,10 @@ func followPrimary(tx kv.Writer, site *wire.Site, primary *wire.SiteCommand_Peer
 		return newRoleConflict(site)
 	case site.PairedPeerRecoveryNumber != primary.RecoveryNumber:
 		return errcode.New(errcode.InvalidArgument, "force-rejoin may have lost changes in the primary that the standby has; promote the standby, or mirror to an empty cluster")
-	case site.OwnerSession != session && !primary.TakesOver && tx.Get(encodeIDKey(prefixSession, site.OwnerSession)) != nil:
-		return errcode.New(errcode.Conflict, "another mirror uses the standby, until its session %d ends", site.OwnerSession)
+	default:
+		if err := checkNoOtherOwner(tx, site, session, primary.TakesOver); err != nil {
+			return err
+		}
 	}
 	if err := takeOwnership(tx, site, session); err != nil {
 		return err
@@ -244,10 +257,22 @@ func isUsed(reader kv.Reader) bool {
 	return isFound
 }
 
+func checkNoOtherOwner(reader kv.Reader, site *wire.Site, session uint64, takesOver bool) error {
+	if site.OwnerSession != session && !takesOver && reader.Get(encodeIDKey(prefixSession, site.OwnerSession)) != nil {
+		return errcode.New(errcode.Conflict, "another mirror uses the standby, until its session %d ends", site.OwnerSession)
+	}
+	return nil
+}
+
 func takeOwnership(tx kv.Writer, site *wire.Site, session uint64) error {
-	switch {
-	case site.PairedRecoveryNumber != getRecoveryNumber(tx):
+	if site.PairedRecoveryNumber != getRecoveryNumber(tx) {
 		return errcode.New(errcode.InvalidArgument, "force-rejoin may have lost parts of the standby's checkpoints; mirror to an empty cluster")
+	}
+	return replaceOwner(tx, site, session)
+}
+
+func replaceOwner(tx kv.Writer, site *wire.Site, session uint64) error {
+	switch {
 	case tx.Get(encodeIDKey(prefixSession, session)) == nil:
 		return errcode.New(errcode.SessionExpired, "session %d is over", session)
 	case site.OwnerSession != session:
@@ -347,15 +372,15 @@ func (s *service) completeSiteCommand(ctx context.Context, peer rpc.Peer, reques
 	return nil
 }
 
-// endAllSessions returns once a fenced cluster can apply no change that has passed a gate.
+// endAllSessions returns once a fenced cluster can apply no change that has passed a gate. It spares the mirror that owns the cluster.
 func (s *service) endAllSessions(ctx context.Context) error {
 	if _, err := s.refreshGates(ctx); err != nil {
 		return err
 	}
 	var ids []uint64
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
-		if GetSite(reader).Role == wire.Site_FENCED {
-			ids = listSessionsAfter(reader, 0)
+		if site := GetSite(reader); site.Role == wire.Site_FENCED {
+			ids = slices.DeleteFunc(listSessionsAfter(reader, 0), func(id uint64) bool { return id == site.OwnerSession })
 		}
 		return nil
 	})
