@@ -2,11 +2,13 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -88,6 +90,46 @@ func (m *mirror) copyCatalogPage(ctx context.Context) (more bool, err error) {
 		_, err = m.changePrimary(ctx, &wire.SiteCommand{Command: &wire.SiteCommand_TrimCatalogLog{TrimCatalogLog: c.cursor.Position}})
 	}
 	return page.HasMore || !proto.Equal(page.To, c.cursor), err
+}
+
+// countDifferentMemberRecords compares the tables of keyrings, roles and people. It ignores the records that the primary has changed
+// since the last copyCatalog, of which none may be running.
+func (m *mirror) countDifferentMemberRecords(ctx context.Context) (int, error) {
+	if !m.hasFeatureLevel4() {
+		return 0, nil
+	}
+	unmatched := map[string][sha256.Size]byte{}
+	for _, c := range []*client.Client{m.standby, m.primary} {
+		for request := (&wire.ReadCatalogRequest{ScansMembers: true}); request.Cursor == nil || len(request.Cursor.ScanKey) > 0; {
+			page, err := session.CallCluster(ctx, c.Client, wire.ReadCatalog, request)
+			if err != nil {
+				return 0, err
+			}
+			for _, record := range page.Records {
+				if key, digest := string(record.Key), sha256.Sum256(record.Value); unmatched[key] == digest {
+					delete(unmatched, key)
+				} else {
+					unmatched[key] = digest
+				}
+			}
+			request.Cursor = &wire.CatalogCursor{ScanKey: page.To.GetScanKey()}
+		}
+	}
+	for cursor := m.catalog.cursor; len(unmatched) > 0; {
+		page, err := session.CallCluster(ctx, m.primary.Client, wire.ReadCatalog, &wire.ReadCatalogRequest{Cursor: cursor})
+		if err != nil {
+			return 0, err
+		} else if len(page.FirstScannedKey) > 0 {
+			return 0, errNotAttached
+		}
+		for _, record := range page.Records {
+			delete(unmatched, string(record.Key))
+		}
+		if cursor = page.To; !page.HasMore {
+			break
+		}
+	}
+	return len(unmatched), nil
 }
 
 // hasFeatureLevel4 reports whether every metadata server of both clusters is known to have that level.

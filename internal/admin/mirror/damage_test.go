@@ -7,11 +7,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/mirror"
@@ -151,9 +153,74 @@ func TestSwitchRefusesStandbyThatHasMissedChange(t *testing.T) {
 				p.mirrorOnce(p.east, p.west)
 				skipsKeys.Store(false)
 				require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "the standby's copy differs")
+
+				// A comparison of all files repairs the live volume, but no snapshot that the standby has cut meanwhile.
+				require.NoError(t, volume.CreateSnapshot(t.Context(), "monday"))
+				require.NoError(t, volume.CreateSnapshot(t.Context(), "tuesday"))
+				require.Error(t, p.trySwitch(p.east, p.west, mirror.Options{}))
+				require.NoError(t, mirror.Detach(t.Context(), p.dialOperator(p.east)))
+				require.NoError(t, volume.CreateSnapshot(t.Context(), "wednesday"))
+				err := p.trySwitch(p.east, p.west, mirror.Options{})
+				require.ErrorContains(t, err, "the clusters have 2 differences")
+				for _, name := range []string{"monday", "tuesday"} {
+					require.ErrorContains(t, err, fmt.Sprintf("snapshot %q", name))
+					require.NoError(t, volume.DeleteSnapshot(t.Context(), name))
+				}
+				p.switchSites(p.east, p.west)
 			})
 		})
 	}
+}
+
+func TestSwitchRefusesStandbyThatHasMissedRevocation(t *testing.T) {
+	var dropsRecords atomic.Bool
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if command, ok := request.(*wire.SiteCommand); ok && command.GetApplyCatalog() != nil && dropsRecords.Load() {
+			page := command.GetApplyCatalog()
+			page.Records = slices.DeleteFunc(page.Records, (*wire.CatalogRecord).GetIsDeleted)
+		}
+	}
+	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+		administrator := p.dial(p.east)
+		_, alice := p.east.AddMember(administrator, simcluster.VolumeName, "alice", wire.Role_WRITER)
+		p.mirrorOnce(p.east, p.west)
+		require.NoError(t, administrator.Revoke(t.Context(), simcluster.VolumeName, "alice", ""))
+		dropsRecords.Store(true)
+		p.mirrorOnce(p.east, p.west)
+		dropsRecords.Store(false)
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "records of keyrings, roles or people differ")
+
+		require.NoError(t, mirror.Detach(t.Context(), administrator))
+		p.switchSites(p.east, p.west)
+		require.ErrorIs(t, p.openAs(p.west, alice), errcode.PermissionDenied)
+	})
+}
+
+func TestChangesDuringComparisonAreNoDifferences(t *testing.T) {
+	changes := make(chan func(), 2)
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		catalog, _ := request.(*wire.ReadCatalogRequest)
+		export, _ := request.(*wire.ExportRecordsRequest)
+		if isSnapshot := export.GetSnapshot() != 0 && !format.IsHiddenSnapshot(export.GetSnapshot()); isSnapshot && len(changes) == 2 || catalog.GetScansMembers() && len(changes) == 1 {
+			(<-changes)()
+		}
+	}
+	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+		ctx, administrator, volume := t.Context(), p.dial(p.east), p.openDefault(p.east)
+		p.east.AddMember(administrator, simcluster.VolumeName, "alice", wire.Role_WRITER)
+		for _, name := range []string{"monday", "tuesday", "wednesday"} {
+			p.createEvidence(p.east, name)
+		}
+		p.mirrorOnce(p.east, p.west)
+		changes <- func() {
+			assert.NoError(t, volume.DeleteSnapshot(ctx, "wednesday"))
+			time.Sleep(time.Second) // The shards drop it.
+		}
+		changes <- func() { assert.NoError(t, administrator.Revoke(ctx, simcluster.VolumeName, "alice", "")) }
+		p.switchSites(p.east, p.west)
+		require.Empty(t, changes)
+		require.Equal(t, []string{"monday", "tuesday"}, listSnapshotNames(t, p.openDefault(p.west)))
+	})
 }
 
 func TestFileWithLostCommitsStaysDamaged(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -47,6 +48,43 @@ func (p *pair) requireRefusal(c *client.Client) {
 		err = volume.WriteFile(p.t.Context(), "/brief", []byte("stale"), 0o644)
 	}
 	require.ErrorIs(p.t, err, errcode.PermissionDenied)
+}
+
+func TestMirrorOutlastsItsSessionInStandby(t *testing.T) {
+	t.Parallel()
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		m := p.startMirror(p.east, p.west, mirror.Options{})
+		p.waitUntilMirrored(p.west)
+		p.east.Net.Isolate(m.hosts[1])
+		time.Sleep(time.Minute)
+		p.east.Net.Heal()
+		require.NoError(t, p.openDefault(p.east).WriteFile(t.Context(), "/brief", []byte("text"), 0o644))
+		p.waitUntilMirrored(p.west)
+		require.NoError(t, m.stop())
+	})
+}
+
+func TestMirrorFindsClusterThatHasMovedDuringItsPause(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for index, name := range []string{"primary", "standby"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPair(t, 1, func(t *testing.T, p *pair) {
+				m := p.startMirror(p.east, p.west, mirror.Options{})
+				p.waitUntilMirrored(p.west)
+				p.east.Net.Isolate(m.hosts[index])
+				p.replaceMetaServers([]*simcluster.Cluster{p.east, p.west}[index])
+				p.east.Net.Heal()
+				volume := p.openDefault(p.east)
+				require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte("text"), 0o644))
+				expected := readTree(t, volume)
+				p.waitUntilMirrored(p.west)
+				require.NoError(t, m.stop())
+				p.promote(p.west)
+				require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+			})
+		})
+	}
 }
 
 func TestOldPrimaryIsFencedAfterStandbyHasMoved(t *testing.T) {

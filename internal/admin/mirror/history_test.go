@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -322,6 +323,51 @@ func TestFailbackUndoesNoDisablingOrWall(t *testing.T) {
 		p.switchSites(p.west, p.east)
 		require.ErrorIs(t, p.openAs(p.east, alice), errcode.PermissionDenied)
 		require.ErrorIs(t, p.openAs(p.east, bob), errcode.PermissionDenied)
+	})
+}
+
+func TestWallAgainstUnmirroredMemberCanBeRepeated(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx, east, options := t.Context(), p.dial(p.east), mirror.Options{BackupDirectory: t.TempDir()}
+		p.mirrorOnce(p.east, p.west)
+		_, carol := p.east.AddMember(east, simcluster.VolumeName, "carol", wire.Role_READER)
+		_, err := east.Deny(ctx, simcluster.VolumeName, "carol")
+		require.NoError(t, err)
+		p.promote(p.west)
+
+		require.ErrorContains(t, p.trySwitch(p.west, p.east, options), "after 'blindfs member invite'")
+		west := p.dial(p.west)
+		invitation, err := west.Invite(ctx, simcluster.VolumeName, "carol", wire.Role_READER, time.Hour)
+		require.NoError(t, err)
+		_, err = west.Deny(ctx, simcluster.VolumeName, "carol")
+		require.NoError(t, err)
+		if applicant, err := p.west.Join("applicant", invitation); err == nil {
+			_, err = west.Approve(ctx, simcluster.VolumeName, "carol", applicant.Identity.Fingerprint())
+			require.Error(t, err)
+		}
+		require.NoError(t, p.trySwitch(p.west, p.east, options))
+		require.ErrorIs(t, p.openAs(p.east, carol), errcode.PermissionDenied)
+	})
+}
+
+func TestFailbackKeepsHeldSnapshotsWithLongestNames(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		p.mirrorOnce(p.east, p.west)
+		volume, expected := p.openDefault(p.east), []map[string]string{}
+		for _, suffix := range []string{"a", "b"} {
+			name := strings.Repeat("é", 127) + suffix
+			require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte(suffix), 0o644))
+			require.NoError(t, volume.CreateSnapshot(t.Context(), name))
+			expected = append(expected, readTree(t, volume))
+			p.placeHold(p.dial(p.east), name)
+		}
+		p.promote(p.west)
+		p.switchSites(p.west, p.east)
+		names := slices.DeleteFunc(listSnapshotNames(t, p.openDefault(p.east)), func(name string) bool { return !strings.HasPrefix(name, "unmirrored-1-é") })
+		require.Len(t, names, len(expected))
+		for index, name := range names {
+			p.requireHeld(p.east, name, expected[index])
+		}
 	})
 }
 

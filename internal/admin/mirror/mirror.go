@@ -114,6 +114,9 @@ func Run(ctx context.Context, primary, standby *client.Client, options Options) 
 		if ctx.Err() == nil {
 			m.options.Logger.Warn("the mirror starts again", "error", err)
 		}
+		if errors.Is(err, errcode.Unavailable) {
+			m.learnAddresses(ctx)
+		}
 	}
 	return nil
 }
@@ -133,6 +136,7 @@ func (m *mirror) followPrimary(ctx context.Context) error {
 	for range periodic.ImmediateTicks(ctx, min(pollInterval, m.options.Interval)) {
 		if err := m.pollPrimary(ctx); errors.Is(err, errcode.Unavailable) && ctx.Err() == nil {
 			m.options.Logger.Warn("a cluster is unavailable", "error", err)
+			m.learnAddresses(ctx)
 		} else if err != nil {
 			return err
 		} else {
@@ -219,6 +223,11 @@ func (m *mirror) addVolumes(volumes []*wire.MirroredVolume) {
 
 // pollPrimary finds the volumes that are behind, and tells the standby that the others are current.
 func (m *mirror) pollPrimary(ctx context.Context) error {
+	if sessionID, err := m.standby.GetSessionID(ctx); err != nil {
+		return err
+	} else if sessionID != m.session { // The standby still takes its reports, but no import.
+		return errcode.New(errcode.SessionExpired, "session %d, which owned the standby, is over", m.session)
+	}
 	primary, err := GetSite(ctx, m.primary)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
@@ -169,6 +170,21 @@ func (m *mirror) getSites(ctx context.Context) (primary, standby *wire.Site, err
 		return nil, nil, fmt.Errorf("standby: %w", err)
 	}
 	return primary, standby, nil
+}
+
+// learnAddresses gives the client of each cluster the metadata servers that the other has recorded for it, in case all known ones were replaced.
+func (m *mirror) learnAddresses(ctx context.Context) {
+	for _, pair := range [][2]*client.Client{{m.primary, m.standby}, {m.standby, m.primary}} {
+		meta := pair[0].Meta()
+		other, err := GetSite(ctx, pair[1])
+		if err != nil || other.PeerId != meta.GetCachedCluster().GetPlacement().GetClusterId() {
+			continue
+		}
+		known := meta.GetAddresses()
+		if added := slices.DeleteFunc(other.PeerAddresses, func(address string) bool { return slices.Contains(known, address) }); len(added) > 0 {
+			meta.SetServers(&wire.ClusterInfo{MetaAddresses: slices.Concat(added, known)})
+		}
+	}
 }
 
 // attach makes this mirror the owner of the standby, loads the state of each volume, and copies the catalog.

@@ -15,6 +15,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/storage"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -35,6 +36,51 @@ func TestMirrorIsNoReaderInFileAudit(t *testing.T) {
 			actions = append(actions, fmt.Sprint(record.Action, " ", record.SnapshotID))
 		}
 		require.ElementsMatch(t, []string{"create 0", "mirror 0"}, actions)
+	})
+}
+
+// runWithTreeRemovedInOtherSite reads two files below /cases in east, and removes /cases/open/draft there. West removes the rest.
+func runWithTreeRemovedInOtherSite(t *testing.T, test func(t *testing.T, volume *vfs.Volume)) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx, volume := t.Context(), p.openDefault(p.east)
+		require.NoError(t, volume.MkdirAll(ctx, "/cases/open", 0o755))
+		for _, name := range []string{"/cases/open/brief", "/cases/open/draft"} {
+			require.NoError(t, volume.WriteFile(ctx, name, []byte("text"), 0o644))
+			_, err := p.openDefault(p.east).ReadFile(ctx, name)
+			require.NoError(t, err)
+		}
+		require.NoError(t, volume.Remove(ctx, "/cases/open/draft"))
+		p.switchSites(p.east, p.west)
+		require.NoError(t, p.openDefault(p.west).RemoveAll(ctx, "/cases"))
+		p.switchSites(p.west, p.east)
+		test(t, p.openDefault(p.east))
+	})
+}
+
+func TestFileAuditKeepsPathsThatOtherSiteHasRemoved(t *testing.T) {
+	t.Parallel()
+	runWithTreeRemovedInOtherSite(t, func(t *testing.T, volume *vfs.Volume) {
+		records, err := volume.ReadFileAudit(t.Context(), vfs.FileAuditFilter{Path: "/cases"})
+		require.NoError(t, err)
+		readPaths := map[string]bool{}
+		for _, record := range records {
+			if record.Action == "read" {
+				readPaths[record.Path] = true
+			}
+		}
+		require.Equal(t, map[string]bool{"/cases/open/brief": true, "/cases/open/draft": true}, readPaths)
+	})
+}
+
+func TestTrashKeepsPathsThatOtherSiteHasRemoved(t *testing.T) {
+	t.Parallel()
+	runWithTreeRemovedInOtherSite(t, func(t *testing.T, volume *vfs.Volume) {
+		entries, err := volume.ListTrash(t.Context())
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		_, err = volume.RestoreTrash(t.Context(), entries[0].ID, "/restored")
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "audit5-trash", func(t require.TestingT) { require.Equal(t, "/cases/open/draft", entries[0].Path) })
 	})
 }
 

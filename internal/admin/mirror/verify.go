@@ -1,6 +1,7 @@
 package mirror
 
-// A switch compares the clusters before it fences the primary. It reads every inode, entry and block map, but no block.
+// A switch compares the clusters before it fences the primary. It reads the tables of members, every inode, entry and block map of the
+// live volumes, and the inodes, entries and file states in which each snapshot differs from the next. It reads no block.
 
 import (
 	"cmp"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -33,9 +35,15 @@ var errDifferent = errors.New("the standby's copy differs")
 
 // verifyStandby follows catchUp. It fails if the standby lacks anything that the primary had at the checkpoints, unless the options allow that.
 func (m *mirror) verifyStandby(ctx context.Context) error {
-	differences, err := m.findDifferences(ctx, m.compareSnapshots, m.compareFiles)
+	differences, err := m.findDifferences(ctx, m.compareSnapshots, m.compareFiles, m.compareSnapshotContents)
 	if err != nil {
 		return err
+	}
+	if count, err := m.countDifferentMemberRecords(ctx); err != nil {
+		return err
+	} else if count > 0 {
+		m.options.Logger.Warn("the clusters differ in their members", "record_count", count)
+		differences = append(differences, fmt.Sprintf("%d records of keyrings, roles or people differ, which the mirror copies again after 'blindfs mirror detach'", count))
 	}
 	if count, err := m.completeGroups(ctx); err != nil {
 		return err
@@ -139,11 +147,11 @@ func (m *mirror) compareSnapshots(ctx context.Context, source, copied *wire.Mirr
 func (m *mirror) compareFiles(ctx context.Context, source, copied *wire.MirroredVolume) ([]string, error) {
 	r := &round{source: m.primary, standby: m.standby, limits: m.limits, snapshot: copied.Checkpoint.Id, target: &wire.ImportTarget{Volume: source.Id}}
 	err := r.visitBatches(ctx, m.primary, r.snapshot, func(ctx context.Context, keys []*wire.ChangedKey) error {
-		return r.compareBatch(ctx, keys, r.compareFile)
+		return r.compareBatch(ctx, keys, 0, r.compareFile)
 	})
 	if err == nil { // This finds the keys that only the standby has.
 		err = r.visitBatches(ctx, m.standby, 0, func(ctx context.Context, keys []*wire.ChangedKey) error {
-			return r.compareBatch(ctx, keys, func(context.Context, *wire.TreeRecord) error { return nil })
+			return r.compareBatch(ctx, keys, 0, func(context.Context, *wire.TreeRecord) error { return nil })
 		})
 	}
 	if errors.Is(err, errDifferent) {
@@ -152,14 +160,81 @@ func (m *mirror) compareFiles(ctx context.Context, source, copied *wire.Mirrored
 	return nil, err
 }
 
-// compareBatch fails with errDifferent unless the standby's live volume has the records of keys as the round's snapshot has them.
-func (r *round) compareBatch(ctx context.Context, keys []*wire.ChangedKey, compareFile func(context.Context, *wire.TreeRecord) error) error {
+// compareSnapshotContents is the comparison that describes each snapshot of both clusters that differs. It follows compareFiles,
+// and goes back from the checkpoint, so it needs only the keys that either cluster has changed before the next equal snapshot.
+func (m *mirror) compareSnapshotContents(ctx context.Context, source, copied *wire.MirroredVolume) (differences []string, err error) {
+	checkpoint, copiedIDs := copied.Checkpoint.Id, map[uint64]bool{}
+	for _, info := range copied.Snapshots {
+		copiedIDs[info.Id] = info.Id < checkpoint
+	}
+	isLost := func(err error) bool {
+		return errors.Is(err, errcode.FileDeleted) || errors.Is(err, errcode.DataMissing)
+	}
+	laterID := checkpoint
+	for _, info := range slices.SortedFunc(slices.Values(source.Snapshots), func(a, b *wire.SnapshotInfo) int { return cmp.Compare(b.Id, a.Id) }) {
+		if info.Name == "" || !copiedIDs[info.Id] {
+			continue
+		}
+		err := m.compareSnapshot(ctx, source.Id, info.Id, laterID)
+		if isLost(err) && laterID != checkpoint { // The later one may have been deleted.
+			laterID, err = checkpoint, m.compareSnapshot(ctx, source.Id, info.Id, checkpoint)
+		}
+		switch {
+		case err == nil:
+			laterID = info.Id
+		case errors.Is(err, errDifferent):
+			differences = append(differences, fmt.Sprintf("snapshot %q: %v", info.Name, err))
+		case !isLost(err): // Otherwise the primary lacks it now, or compareSnapshots has named it.
+			return nil, err
+		}
+	}
+	return differences, nil
+}
+
+// compareSnapshot fails with errDifferent unless the clusters agree on the snapshot id, given that they do on laterID.
+func (m *mirror) compareSnapshot(ctx context.Context, volume, id, laterID uint64) error {
+	changes := &round{base: id, target: &wire.ImportTarget{Volume: volume}}
+	r := &round{source: m.primary, standby: m.standby, limits: m.limits, snapshot: id, target: changes.target}
+	for _, c := range []*client.Client{m.primary, m.standby} {
+		if err := changes.visitBatches(ctx, c, laterID, func(ctx context.Context, keys []*wire.ChangedKey) error {
+			return r.compareBatch(ctx, keys, id, r.compareSnapshotState)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareSnapshotState fails with errDifferent unless a file has one state in the round's snapshot of both clusters. A round
+// imports a state only together with the whole map. It ignores a file that the source has lost.
+func (r *round) compareSnapshotState(ctx context.Context, record *wire.TreeRecord) error {
+	if err := r.limits.files.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.limits.files.Release(1)
+	f := &fileCopy{round: r, file: format.FileID(record.Key.File)}
+	expected, err := f.lookUp(ctx, r.source, r.snapshot)
+	if errors.Is(err, errcode.FileDeleted) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	actual, err := f.lookUp(ctx, r.standby, r.snapshot)
+	if (err == nil || errors.Is(err, errcode.FileDeleted)) && !isSameState(expected.State, actual.GetState()) {
+		return errDifferent
+	}
+	return err
+}
+
+// compareBatch fails with errDifferent unless the standby has the records of keys as the round's snapshot has them: in its
+// snapshot copiedID, or for 0 in its live volume.
+func (r *round) compareBatch(ctx context.Context, keys []*wire.ChangedKey, copiedID uint64, compareFile func(context.Context, *wire.TreeRecord) error) error {
 	for len(keys) > 0 {
 		expected, err := r.exportRecords(ctx, r.source, r.snapshot, keys)
 		if err != nil {
 			return err
 		}
-		actual, err := r.exportRecords(ctx, r.standby, 0, keys[:len(expected)])
+		actual, err := r.exportRecords(ctx, r.standby, copiedID, keys[:len(expected)])
 		if err != nil {
 			return err
 		}

@@ -40,7 +40,11 @@ func (m *Manager) Deny(ctx context.Context, volume, name string) (administeredGr
 			}
 		}
 		if !isKnown {
-			return errcode.New(errcode.NotFound, "%q is neither an enrolled person nor a member of volume %q", name, volume)
+			if invitations, err := m.listInvitations(ctx, current, name); err != nil {
+				return err
+			} else if len(invitations) == 0 || name == "" {
+				return errcode.New(errcode.NotFound, "%q is neither an enrolled person nor a member of volume %q, nor invited to it", name, volume)
+			}
 		}
 		rotation := keyring.NewRotation()
 		rotation.DeniedNames = new(slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.DeniedNames(), []string{name})))))

@@ -110,7 +110,7 @@ type FileAuditRecord struct {
 	TimeNs int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The ID of the snapshot of a READ, or 0.
 	Snapshot uint64 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The entry that a RENAME or REMOVE has removed.
+	// The entry that a RENAME, a REMOVE or the import of a MIRROR has removed.
 	Parent        []byte `protobuf:"bytes,5,opt,name=parent,proto3" json:"parent,omitempty"`
 	SealedName    []byte `protobuf:"bytes,6,opt,name=sealed_name,json=sealedName,proto3" json:"sealed_name,omitempty"`
 	unknownFields protoimpl.UnknownFields

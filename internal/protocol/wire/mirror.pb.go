@@ -517,8 +517,10 @@ type ReadCatalogRequest struct {
 	Cursor *CatalogCursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Sets CatalogPage.deletions. It needs feature level 4.
 	IncludesDeletions bool `protobuf:"varint,40,opt,name=includes_deletions,json=includesDeletions,proto3" json:"includes_deletions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Scans only the tables of keyrings, roles and people, in any role, from cursor.scan_key on. It needs feature level 4.
+	ScansMembers  bool `protobuf:"varint,41,opt,name=scans_members,json=scansMembers,proto3" json:"scans_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadCatalogRequest) Reset() {
@@ -561,6 +563,13 @@ func (x *ReadCatalogRequest) GetCursor() *CatalogCursor {
 func (x *ReadCatalogRequest) GetIncludesDeletions() bool {
 	if x != nil {
 		return x.IncludesDeletions
+	}
+	return false
+}
+
+func (x *ReadCatalogRequest) GetScansMembers() bool {
+	if x != nil {
+		return x.ScansMembers
 	}
 	return false
 }
@@ -1850,7 +1859,10 @@ type ImportRecordsRequest struct {
 	// Unless it is 0: also erases the stale records in a page of the trash from this ID on.
 	FirstStaleTrashId uint64 `protobuf:"varint,41,opt,name=first_stale_trash_id,json=firstStaleTrashId,proto3" json:"first_stale_trash_id,omitempty"`
 	// From feature level 4 on: the request only sets this, and needs no round.
-	TrashPolicy   *TrashPolicy `protobuf:"bytes,42,opt,name=trash_policy,json=trashPolicy,proto3" json:"trash_policy,omitempty"`
+	TrashPolicy *TrashPolicy `protobuf:"bytes,42,opt,name=trash_policy,json=trashPolicy,proto3" json:"trash_policy,omitempty"`
+	// Set by the server from that level on, in a cluster that may have been a primary: the file audit keeps the removed entries.
+	Author        *FileAuditDevice `protobuf:"bytes,43,opt,name=author,proto3" json:"author,omitempty"`
+	ServiceTimeNs int64            `protobuf:"varint,44,opt,name=service_time_ns,json=serviceTimeNs,proto3" json:"service_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1939,6 +1951,20 @@ func (x *ImportRecordsRequest) GetTrashPolicy() *TrashPolicy {
 		return x.TrashPolicy
 	}
 	return nil
+}
+
+func (x *ImportRecordsRequest) GetAuthor() *FileAuditDevice {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+func (x *ImportRecordsRequest) GetServiceTimeNs() int64 {
+	if x != nil {
+		return x.ServiceTimeNs
+	}
+	return 0
 }
 
 type ImportRecordsResponse struct {
@@ -2375,7 +2401,7 @@ var File_mirror_proto protoreflect.FileDescriptor
 const file_mirror_proto_rawDesc = "" +
 	"\n" +
 	"\fmirror.proto\x12\ablindfs\x1a\fcommon.proto\x1a\n" +
-	"file.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\x97\a\n" +
+	"file.proto\x1a\x10file_audit.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\"\x97\a\n" +
 	"\x04Site\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.blindfs.Site.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x17\n" +
@@ -2425,10 +2451,11 @@ const file_mirror_proto_rawDesc = "" +
 	"is_deleted\x18\x03 \x01(\bR\tisDeleted\x12\x19\n" +
 	"\bis_first\x18\x04 \x01(\bR\aisFirst\x12\x1d\n" +
 	"\n" +
-	"deleted_id\x18( \x01(\x04R\tdeletedId\"s\n" +
+	"deleted_id\x18( \x01(\x04R\tdeletedId\"\x98\x01\n" +
 	"\x12ReadCatalogRequest\x12.\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x16.blindfs.CatalogCursorR\x06cursor\x12-\n" +
-	"\x12includes_deletions\x18( \x01(\bR\x11includesDeletions\"#\n" +
+	"\x12includes_deletions\x18( \x01(\bR\x11includesDeletions\x12#\n" +
+	"\rscans_members\x18) \x01(\bR\fscansMembers\"#\n" +
 	"\x0fLoggedDeletions\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\xfc\x02\n" +
 	"\vCatalogPage\x12*\n" +
@@ -2551,7 +2578,7 @@ const file_mirror_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xf6\x02\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xd0\x03\n" +
 	"\x14ImportRecordsRequest\x12-\n" +
 	"\x06target\x18\x01 \x01(\v2\x15.blindfs.ImportTargetR\x06target\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.blindfs.TreeRecordR\arecords\x12\x1f\n" +
@@ -2561,7 +2588,9 @@ const file_mirror_proto_rawDesc = "" +
 	"\x0fdeletes_at_once\x18\x05 \x01(\bR\rdeletesAtOnce\x12*\n" +
 	"\x11marks_stale_trash\x18( \x01(\bR\x0fmarksStaleTrash\x12/\n" +
 	"\x14first_stale_trash_id\x18) \x01(\x04R\x11firstStaleTrashId\x127\n" +
-	"\ftrash_policy\x18* \x01(\v2\x14.blindfs.TrashPolicyR\vtrashPolicy\"\xa1\x01\n" +
+	"\ftrash_policy\x18* \x01(\v2\x14.blindfs.TrashPolicyR\vtrashPolicy\x120\n" +
+	"\x06author\x18+ \x01(\v2\x18.blindfs.FileAuditDeviceR\x06author\x12&\n" +
+	"\x0fservice_time_ns\x18, \x01(\x03R\rserviceTimeNs\"\xa1\x01\n" +
 	"\x15ImportRecordsResponse\x12\x1b\n" +
 	"\thas_trash\x18\x01 \x01(\bR\bhasTrash\x12\x1f\n" +
 	"\vhas_garbage\x18\x02 \x01(\bR\n" +
@@ -2625,10 +2654,11 @@ var file_mirror_proto_goTypes = []any{
 	(*Inode)(nil),                       // 29: blindfs.Inode
 	(*VersionedValue)(nil),              // 30: blindfs.VersionedValue
 	(*TrashPolicy)(nil),                 // 31: blindfs.TrashPolicy
-	(*OperationID)(nil),                 // 32: blindfs.OperationID
-	(*FileState)(nil),                   // 33: blindfs.FileState
-	(*Extent)(nil),                      // 34: blindfs.Extent
-	(*BlockRange)(nil),                  // 35: blindfs.BlockRange
+	(*FileAuditDevice)(nil),             // 32: blindfs.FileAuditDevice
+	(*OperationID)(nil),                 // 33: blindfs.OperationID
+	(*FileState)(nil),                   // 34: blindfs.FileState
+	(*Extent)(nil),                      // 35: blindfs.Extent
+	(*BlockRange)(nil),                  // 36: blindfs.BlockRange
 }
 var file_mirror_proto_depIdxs = []int32{
 	0,  // 0: blindfs.Site.role:type_name -> blindfs.Site.Role
@@ -2668,18 +2698,19 @@ var file_mirror_proto_depIdxs = []int32{
 	19, // 34: blindfs.ImportRecordsRequest.target:type_name -> blindfs.ImportTarget
 	16, // 35: blindfs.ImportRecordsRequest.records:type_name -> blindfs.TreeRecord
 	31, // 36: blindfs.ImportRecordsRequest.trash_policy:type_name -> blindfs.TrashPolicy
-	19, // 37: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
-	32, // 38: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
-	33, // 39: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
-	34, // 40: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
-	34, // 41: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
-	35, // 42: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
-	26, // 43: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	32, // 37: blindfs.ImportRecordsRequest.author:type_name -> blindfs.FileAuditDevice
+	19, // 38: blindfs.ImportWindowRequest.target:type_name -> blindfs.ImportTarget
+	33, // 39: blindfs.ImportWindowRequest.operation:type_name -> blindfs.OperationID
+	34, // 40: blindfs.ImportWindowRequest.state:type_name -> blindfs.FileState
+	35, // 41: blindfs.ImportWindowRequest.extents:type_name -> blindfs.Extent
+	35, // 42: blindfs.ImportWindowRequest.retained_extents:type_name -> blindfs.Extent
+	36, // 43: blindfs.ImportWindowRequest.holes:type_name -> blindfs.BlockRange
+	26, // 44: blindfs.SiteCommand.Volume.snapshot:type_name -> blindfs.SnapshotInfo
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_mirror_proto_init() }
@@ -2689,6 +2720,7 @@ func file_mirror_proto_init() {
 	}
 	file_common_proto_init()
 	file_file_proto_init()
+	file_file_audit_proto_init()
 	file_namespace_proto_init()
 	file_snapshot_proto_init()
 	file_mirror_proto_msgTypes[11].OneofWrappers = []any{

@@ -41,6 +41,8 @@ const (
 	maxExpiredRecords = 1024
 	maxCheckedDevices = 256
 	maxPrincipalSize  = 1024
+	// maxSearchedDepth bounds a search of removed ancestors, which can form a cycle if they are from feature level 3.
+	maxSearchedDepth = 256
 )
 
 func encodeVolumeKey(prefix byte, volume uint64, suffix []byte) []byte {
@@ -91,11 +93,14 @@ func (w *Writer) AddRecord(record *wire.FileAuditRecord, serviceTime time.Durati
 	w.addRecord(record, serviceTime, nil)
 }
 
-// AddEntryRecord is AddRecord for a rename or removal. It equals only one of the same entry, whose name has nameHash, so no
+// AddEntryRecord is AddRecord for a rename or removal, or the mirror's import of either. It equals only one of the same entry, whose name has nameHash, so no
 // name of the file is lost.
 func (w *Writer) AddEntryRecord(record *wire.FileAuditRecord, serviceTime time.Duration, nameHash []byte) {
 	if record.Action == wire.FileAuditRecord_REMOVE {
 		w.forgetRemoval(record.Parent)
+	}
+	if record.Action == wire.FileAuditRecord_MIRROR {
+		w.forgetRemovalBelow(record.File, record.Parent)
 	}
 	entryHash := sha256.Sum256(slices.Concat(record.Parent, nameHash))
 	if w.addRecord(record, serviceTime, entryHash[:format.IDSize]); record.Action == wire.FileAuditRecord_RENAME {
@@ -111,6 +116,19 @@ func (w *Writer) forgetRemoval(directory []byte) {
 	if stored := wire.DecodeStored[wire.FileAuditName](w.tx.Get(encodeVolumeKey(prefixName, w.volume, directory))); len(stored.GetParent()) > 0 {
 		w.updateName(directory, func(name *wire.FileAuditName) { name.Parent, name.SealedName = nil, nil })
 		w.releaseName(stored.Parent)
+	}
+}
+
+// forgetRemovalBelow prevents a cycle if file gets directory as its parent. The mirror can remove a directory before its entries,
+// so only a name that puts directory below file is outdated.
+func (w *Writer) forgetRemovalBelow(file, directory []byte) {
+	for depth := 0; len(directory) > 0 && depth < maxSearchedDepth; depth++ {
+		parent := wire.DecodeStored[wire.FileAuditName](w.tx.Get(encodeVolumeKey(prefixName, w.volume, directory))).GetParent()
+		if bytes.Equal(parent, file) {
+			w.forgetRemoval(directory)
+			return
+		}
+		directory = parent
 	}
 }
 
@@ -143,7 +161,7 @@ func (w *Writer) addRecord(record *wire.FileAuditRecord, serviceTime time.Durati
 		}
 		w.device.RecordCount++
 	}
-	if record.Action == wire.FileAuditRecord_REMOVE {
+	if record.Action == wire.FileAuditRecord_REMOVE || record.Action == wire.FileAuditRecord_MIRROR && len(record.Parent) > 0 {
 		var previousParent []byte
 		w.updateName(record.Parent, func(name *wire.FileAuditName) { name.ReferenceCount++ })
 		w.updateName(record.File, func(name *wire.FileAuditName) {

@@ -219,10 +219,23 @@ func TestPrefetchEvictsNothing(t *testing.T) {
 
 // Directory 1 is removed from 2 and restored. Then 2 moves into 1, and is removed from there.
 func TestNamesOfMutuallyRemovedDirectoriesExpire(t *testing.T) {
+	requireNamesExpire(t, newRemoval(1, 2), newRemoval(2, 1))
+}
+
+func TestNamesOfImportedRemovalsExpire(t *testing.T) {
+	removals := []*wire.FileAuditRecord{newRemoval(1, 2), newRemoval(3, 1), newRemoval(2, 3)}
+	for _, removal := range removals {
+		removal.Action = wire.FileAuditRecord_MIRROR
+	}
+	requireNamesExpire(t, removals...)
+}
+
+func requireNamesExpire(t *testing.T, removals ...*wire.FileAuditRecord) {
 	runInTransaction(t, func(tx kv.Writer) {
 		w := NewWriter(tx, testVolume, &wire.FileAuditDevice{Principal: "writer"})
-		w.AddEntryRecord(newRemoval(1, 2), 0, nil)
-		w.AddEntryRecord(newRemoval(2, 1), 0, nil)
+		for _, removal := range removals {
+			w.AddEntryRecord(removal, 0, nil)
+		}
 		w.Flush()
 		command, _ := FindExpired(tx, nil, Retention+time.Hour)
 		require.NoError(t, ApplyExpiry(tx, command))

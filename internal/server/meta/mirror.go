@@ -39,8 +39,8 @@ func (s *Server) handleExportRecords(ctx context.Context, _ rpc.Peer, request *w
 	return serveRead(ctx, s.getVolumeShard(request.Volume), request, namespace.ExportRecords)
 }
 
-func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
-	request.ShardCount = s.config.ShardCount
+func (s *Server) handleImportRecords(ctx context.Context, caller rpc.Peer, request *wire.ImportRecordsRequest) (*wire.ImportRecordsResponse, error) {
+	request.ShardCount, request.Author, request.ServiceTimeNs = s.config.ShardCount, nil, 0
 	if err := namespace.ValidateImport(request); err != nil {
 		return nil, err
 	}
@@ -62,6 +62,15 @@ func (s *Server) handleImportRecords(ctx context.Context, _ rpc.Peer, request *w
 		generation = max(generation, record.Inode.GetGeneration())
 	}
 	if err := s.admitImport(ctx, request.Target, target, generation); err != nil {
+		return nil, err
+	}
+	if err := s.node.Group(format.ClusterGroup).ReadLocal(func(reader kv.Reader) error {
+		if cluster.GetSite(reader).Epoch > 0 && s.features.HasLevel(format.FeatureLevel4) { // In epoch 0, a standby has served no member.
+			request.Author, request.ServiceTimeNs = cluster.DescribeDevice(reader, request.Target.Volume, caller.Name), int64(cluster.GetServiceTime(reader))
+			request.Author.EvictsInBatches = true
+		}
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	response, err := proposeCommand[wire.ImportRecordsResponse](ctx, target, kindImportRecords, request)

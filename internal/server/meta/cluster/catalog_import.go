@@ -35,7 +35,7 @@ func applyCatalogPage(audited *auditWriter, site *wire.Site, page *wire.CatalogP
 	var removed []*wire.CatalogRecord
 	tx := audited.Writer // The primary's audit entries are among the records.
 	if len(page.FirstScannedKey) > 0 {
-		visitCatalog(tx, page.FirstScannedKey, func(key, _ []byte) bool {
+		visitCatalog(tx, mirroredPrefixes, page.FirstScannedKey, func(key, _ []byte) bool {
 			isInPage := len(page.To.ScanKey) == 0 || bytes.Compare(key, page.To.ScanKey) < 0
 			// A former primary keeps its own audit entries, and the approvers of its local snapshots' holds.
 			if isInPage && !isListed[string(key)] && key[0] != prefixAuditEntry && key[0] != prefixHoldApprover {

@@ -22,6 +22,11 @@ var mirroredPrefixes = slices.Sorted(slices.Values([]byte{
 	prefixDeletion, prefixDuePurge, prefixRetiredEpoch, prefixAdministrator, prefixDefaultSchedule, prefixPendingReview,
 }))
 
+// memberPrefixes are the tables of the catalog that decide on access, and that a standby never changes by itself.
+var memberPrefixes = slices.Sorted(slices.Values([]byte{
+	prefixKeyringRecord, prefixApproval, prefixRole, prefixGrant, prefixRecipient, prefixDisabledDevice, prefixRetainedGrant, prefixPerson, prefixDevicePerson,
+}))
+
 const (
 	// A page ends at this size, but one of the log goes on to the end of its command, up to maxPageSize.
 	catalogPageSize = 256 << 10
@@ -107,10 +112,10 @@ func trimCatalogLog(tx kv.Writer, site *wire.Site, position, limit uint64) {
 	}
 }
 
-// visitCatalog visits the catalog's records from the key first on, until visit returns false.
-func visitCatalog(reader kv.Reader, first []byte, visit func(key, value []byte) bool) {
+// visitCatalog visits the records of the tables with prefixes from the key first on, until visit returns false.
+func visitCatalog(reader kv.Reader, prefixes, first []byte, visit func(key, value []byte) bool) {
 	more := true
-	for _, prefix := range mirroredPrefixes {
+	for _, prefix := range prefixes {
 		if lower := slices.MaxFunc([][]byte{{prefix}, first}, bytes.Compare); more && lower[0] == prefix {
 			reader.Scan(lower, []byte{prefix + 1}, func(key, value []byte) bool {
 				more = isLocalSnapshot(key, value) || visit(key, value)
@@ -125,15 +130,17 @@ func (s *service) handleReadCatalog(ctx context.Context, _ rpc.Peer, request *wi
 	err := s.group.Read(ctx, func(reader kv.Reader) error {
 		site, cursor, end := GetSite(reader), request.Cursor, catalogPosition.get(reader)
 		switch err := checkSource(site); {
+		case request.ScansMembers:
+			scanCatalog(reader, page, end, memberPrefixes, cursor.GetScanKey())
 		case err != nil:
 			return err
 		case cursor.GetPosition() > end:
 			return errcode.New(errcode.InvalidArgument, "the standby is at position %d of the catalog log, which ends at %d", cursor.Position, end)
 		case cursor == nil || cursor.Position < site.TrimmedPosition:
 			page.RevokedAdministrators = readRevokedAdministrators(reader)
-			scanCatalog(reader, page, end, mirroredPrefixes[:1])
+			scanCatalog(reader, page, end, mirroredPrefixes, mirroredPrefixes[:1])
 		case len(cursor.ScanKey) > 0:
-			scanCatalog(reader, page, cursor.Position, cursor.ScanKey)
+			scanCatalog(reader, page, cursor.Position, mirroredPrefixes, cursor.ScanKey)
 		default:
 			if request.IncludesDeletions {
 				page.Deletions = &wire.LoggedDeletions{}
@@ -155,10 +162,10 @@ func (s *service) handleReadCatalog(ctx context.Context, _ rpc.Peer, request *wi
 	return page, err
 }
 
-func scanCatalog(reader kv.Reader, page *wire.CatalogPage, position uint64, first []byte) {
+func scanCatalog(reader kv.Reader, page *wire.CatalogPage, position uint64, prefixes, first []byte) {
 	page.FirstScannedKey, page.To = first, &wire.CatalogCursor{Position: position, ConsistentPosition: catalogPosition.get(reader)}
 	size := 0
-	visitCatalog(reader, first, func(key, value []byte) bool {
+	visitCatalog(reader, prefixes, first, func(key, value []byte) bool {
 		if size >= catalogPageSize {
 			page.To.ScanKey = key
 			return false

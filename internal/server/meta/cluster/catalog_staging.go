@@ -235,5 +235,5 @@ func (u *catalogUpdate) checkWalls(own, next *wire.Volume) error {
 	if newest := u.records[string(encodeRecordKey(own.Id, own.KeyEpoch))]; len(lost) == 0 || newest == nil || isRecordApplied(u.tx, newest) {
 		return nil
 	}
-	return errcode.New(errcode.InvalidArgument, "the failback would remove the walls of volume %q against %s, which were not mirrored; repeat them in the primary", own.Name, strings.Join(lost, ", "))
+	return errcode.New(errcode.InvalidArgument, "the failback would remove the walls of volume %q against %s, which were not mirrored; repeat them in the primary, after 'blindfs member invite' for a name that it does not know", own.Name, strings.Join(lost, ", "))
 }

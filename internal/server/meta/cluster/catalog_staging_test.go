@@ -51,11 +51,11 @@ func TestScanOfManyPagesChangesStandbyAtOnce(t *testing.T) {
 			page := &wire.CatalogPage{From: site.Catalog, Deletions: &wire.LoggedDeletions{}}
 			switch {
 			case site.Catalog == nil:
-				scanCatalog(primary, page, 0, mirroredPrefixes[:1])
+				scanCatalog(primary, page, 0, mirroredPrefixes, mirroredPrefixes[:1])
 				unpublishSnapshot(logged, volume, findSnapshot(primary, volume, "deleted"))
 				unpublishSnapshot(logged, volume, findSnapshot(primary, volume, "new0"))
 			case len(site.Catalog.ScanKey) > 0:
-				scanCatalog(primary, page, 0, site.Catalog.ScanKey)
+				scanCatalog(primary, page, 0, mirroredPrefixes, site.Catalog.ScanKey)
 			default:
 				readCatalogLog(primary, page, catalogPosition.get(primary))
 			}

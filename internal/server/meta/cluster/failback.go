@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
@@ -47,6 +48,17 @@ func (s *service) authorizeOverwrite(ctx context.Context, command *wire.SiteComm
 }
 
 func getUnmirroredName(site *wire.Site) string { return fmt.Sprint("unmirrored-", site.Epoch) }
+
+// chooseLocalName returns the name of a snapshot that becomes local. From feature level 4 on it is unused, and has at most MaxNameSize bytes.
+func chooseLocalName(reader kv.Reader, site *wire.Site, volume uint64, name string) string {
+	prefixed := getUnmirroredName(site) + "-" + name
+	name = prefixed
+	for number := 1; site.FeatureLevel >= format.FeatureLevel4 && (len(name) > MaxNameSize || findSnapshot(reader, volume, name) != nil); number++ {
+		suffix := fmt.Sprint("-", number)
+		name = strings.ToValidUTF8(prefixed[:min(len(prefixed), MaxNameSize-len(suffix))], "") + suffix
+	}
+	return name
+}
 
 func (s *service) createUnmirroredSnapshot(ctx context.Context, peer rpc.Peer, volume uint64) error {
 	site, err := s.handleGetSite(ctx, peer, nil)
@@ -110,7 +122,7 @@ func keepChanges(tx kv.Writer, site *wire.Site, request *wire.SiteCommand_Volume
 			unpublishSnapshot(tx, request.Id, info)
 		case isLater || slices.Contains(request.HeldSnapshots, info.Id):
 			tx.Delete(encodeSnapshotKey(request.Id, info.Name))
-			info.Name, info.IsLocal, info.IntervalSeconds = name+"-"+info.Name, true, 0
+			info.Name, info.IsLocal, info.IntervalSeconds = chooseLocalName(tx, site, request.Id, info.Name), true, 0
 			if info.HasOwnKeyring = isLater && request.IsForked; info.HasOwnKeyring {
 				storeSnapshotKeyring(tx, info.Id, volume)
 			}

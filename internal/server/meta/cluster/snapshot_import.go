@@ -72,10 +72,7 @@ func (u *catalogUpdate) removeSnapshot(volume uint64, info *wire.SnapshotInfo) {
 // makeLocal gives a snapshot an unused name, and takes it out of its schedule.
 func (u *catalogUpdate) makeLocal(volume uint64, info *wire.SnapshotInfo) {
 	previousKey := encodeSnapshotKey(volume, info.Name)
-	for findSnapshot(u.tx, volume, info.Name) != nil {
-		info.Name = getUnmirroredName(u.site) + "-" + info.Name
-	}
-	info.IsLocal, info.IntervalSeconds = true, 0
+	info.Name, info.IsLocal, info.IntervalSeconds = chooseLocalName(u.tx, u.site, volume, info.Name), true, 0
 	u.tx.Delete(previousKey)
 	storeSnapshot(u.tx, volume, info)
 }

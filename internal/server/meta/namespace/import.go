@@ -8,11 +8,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
+	"github.com/blindfs/blindfs/internal/server/fileaudit"
 	"github.com/blindfs/blindfs/internal/server/kv"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 )
@@ -155,6 +157,9 @@ func (t treeWriter) purgeStaleTrash(firstID uint64) (nextID uint64, err error) {
 }
 
 func (t treeWriter) importRecords(request *wire.ImportRecordsRequest, response *wire.ImportRecordsResponse) error {
+	if request.Author != nil {
+		t.auditRemovedEntries(request)
+	}
 	for _, record := range request.Records {
 		file := format.FileID(record.Key.File)
 		if len(record.Key.NameHash) == 0 {
@@ -171,6 +176,28 @@ func (t treeWriter) importRecords(request *wire.ImportRecordsRequest, response *
 		}
 	}
 	return nil
+}
+
+// auditRemovedEntries precedes the import of the records. It keeps the names that the paths in this cluster's file audit need.
+func (t treeWriter) auditRemovedEntries(request *wire.ImportRecordsRequest) {
+	var w *fileaudit.Writer
+	for _, record := range request.Records {
+		if len(record.Key.NameHash) == 0 {
+			continue
+		}
+		entry := wire.DecodeStored[wire.EntryValue](t.tx.Get(t.encodeEntryKey(&wire.EntryKey{Parent: record.Key.File, NameHash: record.Key.NameHash})))
+		if entry == nil || bytes.Equal(entry.Child, record.Key.Entry.GetChild()) {
+			continue
+		}
+		if w == nil {
+			w = fileaudit.NewWriter(t.tx, uint64(t.volume), request.Author)
+		}
+		removal := &wire.FileAuditRecord{File: entry.Child, Action: wire.FileAuditRecord_MIRROR, TimeNs: t.entry.Time.UnixNano(), Parent: record.Key.File, SealedName: entry.SealedName}
+		w.AddEntryRecord(removal, time.Duration(request.ServiceTimeNs), record.Key.NameHash)
+	}
+	if w != nil {
+		w.Flush()
+	}
 }
 
 // importInode leaves the deletion of an inode and its contents to the orphan queue, unless request.DeletesAtOnce is set.
