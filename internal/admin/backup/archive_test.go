@@ -36,6 +36,7 @@ func FuzzArchive(f *testing.F) {
 	for recordIndex := range uint8(8) {
 		f.Add(recordIndex, uint16(40), []byte{1})
 	}
+	f.Add(uint8(0), uint16(3), []byte("0")) // A record with an empty file ID.
 
 	f.Fuzz(func(t *testing.T, recordIndex uint8, offset uint16, mask []byte) {
 		remainingCount := int(recordIndex % 8)

@@ -20,7 +20,7 @@ func EditRecords(t *testing.T, stream []byte, edit func(*wire.BackupRecord)) []b
 	_, err = reader.visitRecords(func(record *wire.BackupRecord) error {
 		record = proto.CloneOf(record) // The reader still needs the original.
 		edit(record)
-		return writer.writeRecord(record)
+		return writer.writeFrame(record)
 	})
 	require.NoError(t, err)
 	return output.Bytes()

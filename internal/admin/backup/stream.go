@@ -83,6 +83,11 @@ func (w *streamWriter) writeRecord(record *wire.BackupRecord) error {
 	if !w.unifyState(record) {
 		return errcode.New(errcode.Conflict, "file %x has other contents than in the earlier part of the backup; delete that part, and start again", w.lastFile)
 	}
+	return w.writeFrame(record)
+}
+
+// writeFrame writes record with its length and checksum.
+func (w *streamWriter) writeFrame(record *wire.BackupRecord) error {
 	size := record.SizeVT()
 	if size > maxRecordSize {
 		return errcode.New(errcode.TooLarge, "backup record has %d bytes, limit %d", size, maxRecordSize)
