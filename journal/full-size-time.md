@@ -73,7 +73,7 @@ Each process has one device, as 1509c7b3 has no other option. The new build is 2
 | 1509c7b3, beside those | 50.2 / 48.6 / 41.3 | 146 / 178 / 127 | 1,012 / 997 / 1,003 | 298 / 285 / 288 | 950 / 989 / 969 |
 
 So the removal of huge pages explains the clients' and metadata servers' CPU time, and probably the tail: without them, single seconds have a p99 of 200 to 400 ms. The third row did not alternate with the others.
-Every process was about a minute old, with a growing heap, so an old server may lose less. That was not measured. Later runs [restored the advice](bugs/heap2-huge-page-advice.md#result) for metadata servers and `bench`.
+Every process was about a minute old, with a growing heap, so an old server may lose less. That was not measured. Later runs [restored the advice](bugs/heap2-huge-page-advice.md#result) for metadata servers and `bench`, and [the last check](last-check.md#at-full-size) repeats this comparison.
 
 The second new run follows. Its median round trips were 3.3 ms from a client to a storage server, 5.5 to a metadata server and 7.6 between those, and a sync took 0.7. So **the loaded limit is 21 ms**, and the nominal one 13.
 
