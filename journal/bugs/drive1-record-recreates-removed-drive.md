@@ -7,6 +7,6 @@ on each drive, and created that file's directory with all its ancestors. It can 
 
 **Fix.** The names, the recovery number and the quarantine need the drive's directory to exist. A removal between that check and the creation remains possible, because Pebble's `vfs` has only `MkdirAll`.
 
-**Left.** The list of revocations (`server/access/revocation_list.go`) is written likewise, but only when it changes.
+The list of revocations (`server/access/revocation_list.go`) had the same mistake. It now skips a removed drive, and a revocation is unconfirmed only if the server has no other.
 
-**Test.** `TestRecordsDoNotRecreateRemovedDrive`.
+**Tests.** `TestRecordsDoNotRecreateRemovedDrive` and `TestRevocationsDoNotRecreateRemovedDrive`.

@@ -36,12 +36,19 @@ func (g *Gate) LoadRevocations(fileSystem vfs.FS, listDirectories func() []strin
 		}
 	}
 	g.writeRevocations = func(content []byte) error {
-		for _, parent := range listDirectories() {
+		parents, removedCount := listDirectories(), 0
+		for _, parent := range parents {
 			directory := fileSystem.PathJoin(parent, revocationDirectoryName)
 			if stored, _ := readFile(fileSystem, fileSystem.PathJoin(directory, revocationFileName)); slices.Equal(stored, content) {
 				continue
 			}
-			if err := errors.Join(disk.CreateDirectory(fileSystem, directory), disk.WriteFile(fileSystem, directory, revocationFileName, content)); err != nil {
+			err := disk.CreateSubdirectory(fileSystem, directory)
+			if err == nil {
+				err = disk.WriteFile(fileSystem, directory, revocationFileName, content)
+			} else if errors.Is(err, fs.ErrNotExist) && removedCount+1 < len(parents) { // Another drive stores them.
+				err, removedCount = nil, removedCount+1
+			}
+			if err != nil {
 				return err
 			}
 		}
