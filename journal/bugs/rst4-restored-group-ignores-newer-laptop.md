@@ -14,4 +14,4 @@ A direct grant had the same gap (rst4-direct). `backup confirm` now makes the sa
 
 **Tests.** `TestSyncNamesDeviceOutsideItsPersonsGroup` and `TestRestoreAdmitsOrNamesNewerDeviceOfDirectMember`.
 
-**Open (confirm3).** If the backup's device has since been disabled and replaced, `backup confirm` names nothing, because it compares only enabled devices. `TestRestoreAdmitsOrNamesReplacementOfDevice` is expected to fail.
+That missed a replaced laptop: [confirm3](confirm3-restore-omits-replaced-laptop.md).

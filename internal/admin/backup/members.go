@@ -28,6 +28,7 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 		return err
 	}
 	var approvals []*wire.Approval
+	var people []string
 	request := &wire.ListMembersRequest{Volume: volume.Id, KeyEpoch: volume.KeyEpoch}
 	for more := true; more; more = len(request.PageToken) > 0 {
 		page, err := call(ctx, c, format.ClusterGroup, wire.ListMembers, request)
@@ -42,6 +43,9 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 			if !member.IsDisabled {
 				approvals = append(approvals, approval)
 			}
+			if approval.IsPerson && !chain.IsGroupName(name) { // 'group sync' checks a group.
+				people = append(people, approval.MemberName)
+			}
 		}
 		request.PageToken = page.NextPageToken
 	}
@@ -52,17 +56,13 @@ func ConfirmMembers(ctx context.Context, c *client.Client, name string, review f
 	if _, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, confirmation); err != nil {
 		return err
 	}
-	if err := replaceRetiredKey(ctx, c, name); err != nil {
+	// The epoch removes the disabled devices, whose roles their replacements must have.
+	gapErr := c.CheckPeopleRoles(ctx, name, slices.Compact(slices.Sorted(slices.Values(people))))
+	switch err := replaceRetiredKey(ctx, c, name); {
+	case gapErr != nil:
+		return errors.Join(fmt.Errorf("the members are confirmed, but: %w", gapErr), err)
+	case err != nil:
 		return fmt.Errorf("%w: %w", ErrEpochNotStarted, err)
-	}
-	var people []string
-	for _, approval := range approvals {
-		if approval.IsPerson && !chain.IsGroupName(name) { // 'group sync' checks a group.
-			people = append(people, approval.MemberName)
-		}
-	}
-	if err := c.CheckPeopleRoles(ctx, name, slices.Compact(slices.Sorted(slices.Values(people)))); err != nil {
-		return fmt.Errorf("the members are confirmed, but: %w", err)
 	}
 	return nil
 }

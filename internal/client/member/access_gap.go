@@ -16,7 +16,7 @@ import (
 // checkPeopleAccess ends each command that changes the access of people. It fails, and names the devices, unless every
 // enabled device has its person's role and a key. keyringName is as in wire.FindAccessGapsRequest.
 func (m *Manager) checkPeopleAccess(ctx context.Context, keyringName string, people ...string) error {
-	gaps, err := m.findAccessGaps(ctx, keyringName, people)
+	gaps, err := m.findAccessGaps(ctx, keyringName, people, false)
 	if err != nil {
 		return fmt.Errorf("check that each device has its person's access: %w", err)
 	}
@@ -24,23 +24,24 @@ func (m *Manager) checkPeopleAccess(ctx context.Context, keyringName string, peo
 }
 
 // CheckPeopleRoles fails, and names the devices, unless every enabled device of people has its person's role in volume.
+// That includes the role of a disabled device, until an administrator's key epoch removes it.
 func (m *Manager) CheckPeopleRoles(ctx context.Context, volume string, people []string) error {
 	if len(people) == 0 {
 		return nil
 	}
-	gaps, err := m.findAccessGaps(ctx, volume, people)
+	gaps, err := m.findAccessGaps(ctx, volume, people, true)
 	return errors.Join(err, describeAccessGaps(slices.DeleteFunc(gaps, func(gap *wire.AccessGap) bool { return !isRoleGap(gap) })))
 }
 
 // findAccessGaps finds none below feature level 4.
-func (m *Manager) findAccessGaps(ctx context.Context, keyringName string, people []string) (gaps []*wire.AccessGap, err error) {
+func (m *Manager) findAccessGaps(ctx context.Context, keyringName string, people []string, countsDisabledDevices bool) (gaps []*wire.AccessGap, err error) {
 	if err := m.client.RequireMetaFeatureLevel(ctx, format.FeatureLevel4, "finding gaps in access"); errors.Is(err, errcode.UnsupportedVersion) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	for len(people) > 0 {
-		request := &wire.FindAccessGapsRequest{Keyring: keyringName, People: people[:min(len(people), wire.MaxMembersPerRequest)]}
+		request := &wire.FindAccessGapsRequest{Keyring: keyringName, People: people[:min(len(people), wire.MaxMembersPerRequest)], CountsDisabledDevices: countsDisabledDevices}
 		page, err := session.CallCluster(ctx, m.client, wire.FindAccessGaps, request)
 		if err != nil {
 			return nil, err

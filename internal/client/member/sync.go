@@ -196,7 +196,7 @@ func (m *Manager) planGroupChange(ctx context.Context, group string, listed map[
 		}
 		return plan, nil
 	}
-	gaps, err := m.findAccessGaps(ctx, getKeyringName(group), keptNames)
+	gaps, err := m.findAccessGaps(ctx, getKeyringName(group), keptNames, false)
 	plan.roleGaps = slices.DeleteFunc(slices.Clone(gaps), func(gap *wire.AccessGap) bool { return !isRoleGap(gap) })
 	for _, gap := range gaps { // Adding a person again shares the missing keys, as after an interrupted AddToGroup.
 		if !slices.ContainsFunc(plan.roleGaps, func(other *wire.AccessGap) bool { return other.Person == gap.Person }) {

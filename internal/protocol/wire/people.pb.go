@@ -534,9 +534,11 @@ type FindAccessGapsRequest struct {
 	People []string               `protobuf:"bytes,1,rep,name=people,proto3" json:"people,omitempty"`
 	// Unless it is empty: only this volume, or this group and the keys of its volumes. A member can ask about its own person,
 	// and about a keyring that it administers.
-	Keyring       string `protobuf:"bytes,2,opt,name=keyring,proto3" json:"keyring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keyring string `protobuf:"bytes,2,opt,name=keyring,proto3" json:"keyring,omitempty"`
+	// The roles that the keyring itself stores for a person's disabled devices also count as that person's.
+	CountsDisabledDevices bool `protobuf:"varint,3,opt,name=counts_disabled_devices,json=countsDisabledDevices,proto3" json:"counts_disabled_devices,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FindAccessGapsRequest) Reset() {
@@ -581,6 +583,13 @@ func (x *FindAccessGapsRequest) GetKeyring() string {
 		return x.Keyring
 	}
 	return ""
+}
+
+func (x *FindAccessGapsRequest) GetCountsDisabledDevices() bool {
+	if x != nil {
+		return x.CountsDisabledDevices
+	}
+	return false
 }
 
 // AccessGap is a device with a lower role than another of its person or, if the roles are equal, without the volume's key.
@@ -1406,10 +1415,11 @@ const file_people_proto_rawDesc = "" +
 	"\avolumes\x18\x01 \x03(\v2).blindfs.ListMissingGrantsResponse.VolumeR\avolumes\x1a8\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bapproval\x18\x02 \x01(\fR\bapproval\"I\n" +
+	"\bapproval\x18\x02 \x01(\fR\bapproval\"\x81\x01\n" +
 	"\x15FindAccessGapsRequest\x12\x16\n" +
 	"\x06people\x18\x01 \x03(\tR\x06people\x12\x18\n" +
-	"\akeyring\x18\x02 \x01(\tR\akeyring\"\xb5\x01\n" +
+	"\akeyring\x18\x02 \x01(\tR\akeyring\x126\n" +
+	"\x17counts_disabled_devices\x18\x03 \x01(\bR\x15countsDisabledDevices\"\xb5\x01\n" +
 	"\tAccessGap\x12\x16\n" +
 	"\x06person\x18\x01 \x01(\tR\x06person\x12\x1f\n" +
 	"\vdevice_name\x18\x02 \x01(\tR\n" +

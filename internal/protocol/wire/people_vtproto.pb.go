@@ -646,6 +646,16 @@ func (m *FindAccessGapsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountsDisabledDevices {
+		i--
+		if m.CountsDisabledDevices {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Keyring) > 0 {
 		i -= len(m.Keyring)
 		copy(dAtA[i:], m.Keyring)
@@ -1484,6 +1494,9 @@ func (m *FindAccessGapsRequest) SizeVT() (n int) {
 	l = len(m.Keyring)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CountsDisabledDevices {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3324,6 +3337,26 @@ func (m *FindAccessGapsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Keyring = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsDisabledDevices", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsDisabledDevices = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,15 +155,10 @@ func checkRestoreWithNewerDevice(t *testing.T, isReplacement bool) {
 		_, remainder, err := administrator.PlanSync(ctx, rows, member.SyncOptions{})
 		require.NoError(f, err)
 		_, openErr := dialTarget("desktop", desktop).OpenVolume(ctx, matterName)
-		check := func(t require.TestingT) {
-			if openErr != nil {
-				require.ErrorContains(t, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
-			}
-		}
-		if isReplacement {
-			knownbug.ExpectFailure(f, "confirm3", check)
-		} else {
-			check(f)
+		if openErr != nil {
+			require.ErrorContains(f, errors.Join(confirmErr, remainder.Err), `"desktop"`, "OpenVolume returned %v", openErr)
+			require.NoError(f, administrator.GrantPerson(ctx, matterName, "bob", wire.Role_WRITER))
+			f.openMatter(dialTarget("granted-desktop", desktop))
 		}
 	})
 }

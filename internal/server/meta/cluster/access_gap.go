@@ -30,6 +30,8 @@ type gapSearch struct {
 	// expandedNames maps a group's key to the volumes within scope in which it is expanded.
 	expandedNames map[string][]string
 	checkCount    int
+	// countsDisabledDevices is that of wire.FindAccessGapsRequest.
+	countsDisabledDevices bool
 }
 
 // listKeyringNames returns the keyrings within scope in which devices can differ or lack a key, in ascending order. Any other
@@ -80,6 +82,13 @@ func (s *gapSearch) findGaps(person string) (gaps []*wire.AccessGap) {
 			roles[index] = getRole(s.reader, device.DeviceKey, name)
 		}
 		volume, highestRole := findVolumeByName(s.reader, name), slices.Max(roles)
+		if s.countsDisabledDevices {
+			for _, enrolment := range listEnrolments(s.reader, person) {
+				if isDisabled(s.reader, enrolment.DeviceKey) {
+					highestRole = max(highestRole, getStoredRole(s.reader, enrolment.DeviceKey, name))
+				}
+			}
+		}
 		for index, device := range devices {
 			gap := &wire.AccessGap{Person: person, DeviceName: device.DeviceName, Keyring: name, Role: roles[index], ExpectedRole: roles[index]}
 			if s.scope == nil || s.scope.Name == name { // A group does not answer for other roles in its volumes.
@@ -105,7 +114,7 @@ func (s *service) handleFindAccessGaps(ctx context.Context, peer rpc.Peer, reque
 	}
 	response := &wire.FindAccessGapsResponse{}
 	return response, s.group.Read(ctx, func(reader kv.Reader) error {
-		search := &gapSearch{reader: reader, scope: findVolumeByName(reader, request.Keyring), expandedNames: map[string][]string{}}
+		search := &gapSearch{reader: reader, scope: findVolumeByName(reader, request.Keyring), expandedNames: map[string][]string{}, countsDisabledDevices: request.CountsDisabledDevices}
 		isAdministrator := peer.IsMember && getRole(reader, decodePrincipal(peer.Name), request.Keyring) == wire.Role_ADMIN
 		for _, person := range request.People {
 			if err := checkOwnPerson(reader, peer, person); err != nil && !isAdministrator {
