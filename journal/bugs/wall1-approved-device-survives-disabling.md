@@ -19,5 +19,4 @@ leaves the leaver's device, or breaks the rule that one person's removal affects
 
 **Tests.** `disable.txtar`. `TestDisablingCoversDeviceApprovedUnderOtherName` and `TestWallCoversDeviceApprovedUnderOtherName` are expected to fail.
 
-**wall4,** found by a model testing that change: the commands named only the devices that the person had approved directly. They now follow the approvals of each named administrator (`TestIndirectlyApprovedDevicesAreListed`).
-A chain through one that has since been revoked or demoted is still not followed.
+The commands also name the devices that were approved indirectly: [wall4](wall4-indirectly-approved-device.md).

@@ -116,20 +116,27 @@ func (k *Keyring) WrapCurrentKey(device Device) ([]byte, error) {
 }
 
 // SelectApprovedBy returns those of devices, a result of VerifyMembers, that a present or former administrator called name
-// has approved. It omits the recovery identity.
+// has approved, directly or through other administrators. It neither returns nor follows an enrolled device, the recovery
+// identity or this device.
 func (k *Keyring) SelectApprovedBy(devices []Device, name string) []Device {
-	delegations, isSigner := slices.Clone(k.volume.Delegations), map[string]bool{}
-	for _, record := range k.records {
-		delegations = append(delegations, record.Delegations...)
-	}
-	for _, signed := range delegations {
-		if delegation, _ := chain.DecodeApproval(signed); delegation.GetMemberName() == name {
-			isSigner[string(delegation.GetDeviceKey())] = true
+	delegations, isSigner := chain.DecodeDelegations(k.volume, k.records), map[string]bool{}
+	isExempt := map[VerifyingKey]bool{k.root: true, k.identity.VerifyingKey(): true}
+	for _, delegation := range delegations {
+		if delegation.MemberName == name {
+			isSigner[string(delegation.DeviceKey)] = true
+		}
+		if delegation.IsPerson {
+			isExempt[VerifyingKey(delegation.DeviceKey)] = true
 		}
 	}
+	for _, device := range devices {
+		isExempt[device.Key] = isExempt[device.Key] || device.IsPerson || device.IsGroup
+	}
+	isDelegate := chain.FindDelegates(delegations, isSigner, func(key []byte) bool { return isExempt[VerifyingKey(key)] })
 	return slices.DeleteFunc(slices.Clone(devices), func(device Device) bool {
 		approval, _ := chain.DecodeApproval(device.approval)
-		return device.Key == k.root || !isSigner[string(approval.GetSigner())]
+		signer := string(approval.GetSigner())
+		return isExempt[device.Key] || !isSigner[signer] && !isDelegate[signer] && !isDelegate[string(device.Key[:])]
 	})
 }
 

@@ -222,8 +222,8 @@ func (m *Manager) disableDevices(ctx context.Context, request *wire.DisableDevic
 	return nil
 }
 
-// VisitApprovedDevices calls visit once for each device that one of signers has approved, and that is neither enrolled
-// nor disabled. A thief or a leaver may hold such a device. It finds none unless the client administers the cluster.
+// VisitApprovedDevices calls visit once for each device that one of signers has approved, directly or not, and that is
+// neither enrolled nor disabled. A thief or a leaver may hold such a device. It finds none unless the client administers the cluster.
 func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.Device, visit func(device keyring.Device, volume string)) error {
 	isVisited := map[string]bool{}
 	for batch := range slices.Chunk(signers, wire.MaxMembersPerRequest) {

@@ -54,25 +54,14 @@ func (m *Manager) Deny(ctx context.Context, volume, name string) (administeredGr
 }
 
 // ListDevicesApprovedBy returns the invited devices of a volume that the member called name has approved, directly or
-// through such devices, other than the caller's. That member chose their keys, so may hold them.
+// through such devices, even former ones, other than the caller's. That member chose their keys, so may hold them.
 func (m *Manager) ListDevicesApprovedBy(ctx context.Context, volume, name string) (approved []keyring.Device, err error) {
 	err = m.changeKeyring(ctx, volume, func(known *keyring.Keyring) error {
 		current, devices, err := m.listDevices(ctx, volume, known, false)
 		if err != nil {
 			return err
 		}
-		approved = nil
-		for approvers := []string{name}; len(approvers) > 0; approvers = approvers[1:] {
-			for _, device := range current.SelectApprovedBy(devices, approvers[0]) {
-				isListed := slices.ContainsFunc(approved, func(other keyring.Device) bool { return other.Key == device.Key })
-				if isListed || device.IsPerson || device.IsGroup || device.IsDisabled || m.isOwnAdministrator(device) {
-					continue
-				}
-				if approved = append(approved, device); device.Role == wire.Role_ADMIN {
-					approvers = append(approvers, device.MemberName)
-				}
-			}
-		}
+		approved = slices.DeleteFunc(current.SelectApprovedBy(devices, name), func(device keyring.Device) bool { return device.IsDisabled })
 		return nil
 	})
 	return approved, err

@@ -439,16 +439,31 @@ func TestWallCoversDeviceApprovedUnderOtherName(t *testing.T) {
 
 func TestIndirectlyApprovedDevicesAreListed(t *testing.T) {
 	runWithFirm(t, func(f *firm) {
-		scanner, _ := f.cluster.AddMember(f.inviteAndEnrol("olga", wire.Role_ADMIN), volumeName, "scanner", wire.Role_ADMIN)
+		ctx, owner := f.Context(), f.inviteAndEnrol("olga", wire.Role_ADMIN)
+		scanner, _ := f.cluster.AddMember(owner, volumeName, "scanner", wire.Role_ADMIN)
 		f.cluster.AddMember(scanner, volumeName, "printer", wire.Role_READER)
 		f.cluster.AddMember(f.administrator, volumeName, "unrelated", wire.Role_READER)
-		approved, err := f.administrator.ListDevicesApprovedBy(f.Context(), volumeName, "olga")
-		require.NoError(f, err)
-		var names []string
-		for _, device := range approved {
-			names = append(names, device.MemberName)
+		require.NoError(f, owner.GrantPerson(ctx, volumeName, "bob", wire.Role_ADMIN))
+		f.cluster.AddMember(f.bob, volumeName, "invited-by-bob", wire.Role_READER)
+		requireListed := func(expectedNames ...string) {
+			approved, err := f.administrator.ListDevicesApprovedBy(ctx, volumeName, "olga")
+			require.NoError(f, err)
+			var wallNames, disablingNames []string
+			for _, device := range approved {
+				wallNames = append(wallNames, device.MemberName)
+			}
+			require.ElementsMatch(f, expectedNames, wallNames)
+			signers := []keyring.Device{keyring.NewDevice("olga", wire.Role_ADMIN, owner.Config().Identity)}
+			require.NoError(f, f.operator.VisitApprovedDevices(ctx, signers, func(device keyring.Device, _ string) {
+				disablingNames = append(disablingNames, device.MemberName)
+			}))
+			require.ElementsMatch(f, expectedNames, disablingNames)
 		}
-		require.ElementsMatch(f, []string{"scanner", "printer"}, names)
+		requireListed("scanner", "printer")
+		require.NoError(f, f.administrator.SetRole(ctx, volumeName, "scanner", "", wire.Role_READER))
+		requireListed("scanner", "printer")
+		require.NoError(f, f.administrator.Revoke(ctx, volumeName, "scanner", ""))
+		requireListed("printer")
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/server/kv"
 )
 
-// maxSearchedApprovals is the number of approvals at which a page of FindMemberDevices ends.
+// maxSearchedApprovals is the number of approvals and keyring records at which a page of FindMemberDevices ends.
 const maxSearchedApprovals = 1 << 16
 
 func encodeDisabledKey(deviceKey []byte) []byte {
@@ -207,7 +207,7 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 			return nil
 		}
 		name := []byte(request.MemberName)
-		scanApprovalPage(reader, request, response, func(signed []byte) {
+		scanApprovalPage(reader, request, response, new(int), func(signed []byte) {
 			if bytes.Contains(signed, name) {
 				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName && !approval.IsGroup {
 					addDevice(approval)
@@ -218,11 +218,11 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 	})
 }
 
-// scanApprovalPage visits one page of the approvals of all volumes, and sets the token of the next.
-func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, visit func(signed []byte)) {
-	searchedCount := 0
+// scanApprovalPage visits one page of the approvals of all volumes, and sets the token of the next. visit can add
+// its own reads to searchedCount.
+func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, searchedCount *int, visit func(signed []byte)) {
 	scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
-		if searchedCount++; searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
+		if *searchedCount++; *searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
 			response.NextPageToken = suffix
 			return false
 		}
@@ -231,20 +231,43 @@ func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, 
 	})
 }
 
+// listDelegations returns the approvals of the present and former administrators of a volume.
+func listDelegations(reader kv.Reader, volume *wire.Volume) []*wire.Approval {
+	var records []*wire.KeyringRecord
+	scanPrefix(reader, encodeIDKey(prefixKeyringRecord, volume.GetId()), nil, func(_, signed []byte) bool {
+		if record, _ := chain.DecodeRecord(signed); len(record.GetDelegations()) > 0 {
+			records = append(records, record)
+		}
+		return true
+	})
+	return chain.DecodeDelegations(volume, records)
+}
+
 // findApprovedDevices leaves out enrolled devices, because a signer cannot have chosen their keys.
 func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse) {
-	isSigner, isSeen := map[string]bool{}, map[string]bool{}
+	isSigner, isListed, delegatesByVolume := map[string]bool{}, map[string]bool{}, map[uint64]map[string]bool{}
 	for _, key := range request.SignerKeys {
 		isSigner[string(key)] = true
 	}
-	scanApprovalPage(reader, request, response, func(signed []byte) {
+	searchedCount := 0
+	scanApprovalPage(reader, request, response, &searchedCount, func(signed []byte) {
 		approval := storedApproval{signed: signed}.decode()
-		key := approval.GetDeviceKey()
-		if !isSigner[string(approval.GetSigner())] || approval.IsGroup || isSeen[string(key)] {
+		key, signer := approval.GetDeviceKey(), string(approval.GetSigner())
+		isIndependent := func(key []byte) bool {
+			return getPersonName(reader, key) != "" || bytes.Equal(key, getRootKey(reader, approval.VolumeId))
+		}
+		if approval == nil || approval.IsGroup || approval.IsPerson || isListed[string(key)] || isDisabled(reader, key) || isIndependent(key) {
 			return
 		}
-		isSeen[string(key)] = true
-		if getPersonName(reader, key) == "" && !isDisabled(reader, key) && !bytes.Equal(key, getRootKey(reader, approval.VolumeId)) {
+		isDelegate, isCached := delegatesByVolume[approval.VolumeId]
+		if !isCached {
+			volume := findVolume(reader, approval.VolumeId)
+			isDelegate = chain.FindDelegates(listDelegations(reader, volume), isSigner, isIndependent)
+			delegatesByVolume[approval.VolumeId] = isDelegate
+			searchedCount += int(volume.GetKeyEpoch())
+		}
+		if isSigner[signer] || isDelegate[signer] || isDelegate[string(key)] {
+			isListed[string(key)] = true
 			response.Devices = append(response.Devices, &wire.FindMemberDevicesResponse_Device{
 				Key: key, Name: approval.DeviceName, RecipientHash: approval.RecipientHash,
 				OtherMemberName: approval.MemberName, VolumeName: findVolume(reader, approval.VolumeId).GetName(),
