@@ -12,3 +12,8 @@
 renamed or removed under an old key within 90 days. A record's key still has a hash of the name, which confirms a guess, as that of an entry does.
 
 **Tests.** `TestRekeyResealsRemovedNamesInFileAudit`, for all four stored copies, and `TestWriterRekeysOnlyIfFileAuditHasNoRetiredName`.
+
+**Beside a standby,** the reseal [waits until that has the epoch](audit4-failback-loses-resealed-names.md).
+
+**Open.** The audit stays at its site, and a standby takes no change from members. So a former primary keeps its names under their old key until a rekey after the next switch. Resealing them through the mirror would need
+a key, which it has not. `TestRekeyCoversAuditedNamesOfFormerPrimary` is expected to fail.

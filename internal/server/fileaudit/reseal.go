@@ -89,6 +89,14 @@ func ValidateReseal(request *wire.ResealAuditedNamesRequest) error {
 	return nil
 }
 
+// GetMaxKeyEpoch returns the highest epoch of the resealed names of a valid request.
+func GetMaxKeyEpoch(request *wire.ResealAuditedNamesRequest) (epoch uint32) {
+	for _, name := range request.Names {
+		epoch = max(epoch, binary.BigEndian.Uint32(name.ResealedName))
+	}
+	return epoch
+}
+
 // ApplyReseal skips the names that have expired or changed.
 func ApplyReseal(tx kv.Writer, request *wire.ResealAuditedNamesRequest) error {
 	if err := ValidateReseal(request); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
@@ -16,6 +17,9 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
 	"github.com/blindfs/blindfs/internal/server/meta/routing"
 )
+
+// mirroredKeyTimeout exceeds the time in which a running mirror copies a keyring.
+const mirroredKeyTimeout = 10 * time.Second
 
 // registerFileAudit follows the creation of the gate.
 func (s *Server) registerFileAudit() {
@@ -86,9 +90,6 @@ func (s *Server) handleReadFileAudit(ctx context.Context, _ rpc.Peer, request *w
 }
 
 func (s *Server) handleListAuditedNames(ctx context.Context, _ rpc.Peer, request *wire.ListAuditedNamesRequest) (*wire.ListAuditedNamesResponse, error) {
-	if s.findPairedSite() != nil { // A failback can drop the new epoch, and no backup has these names.
-		return &wire.ListAuditedNamesResponse{}, nil
-	}
 	return serveRead(ctx, s.getVolumeShard(request.Volume), request, fileaudit.ListNames)
 }
 
@@ -96,9 +97,33 @@ func (s *Server) handleResealAuditedNames(ctx context.Context, _ rpc.Peer, reque
 	if err := cmp.Or(fileaudit.ValidateReseal(request), s.features.RequireLevel(ctx, format.FeatureLevel4)); err != nil {
 		return nil, err
 	}
+	if err := s.waitForMirroredKeyEpoch(ctx, request.Volume, fileaudit.GetMaxKeyEpoch(request)); err != nil {
+		return nil, err
+	}
 	request.DeviceProof = nil // A reader of the log could use it again.
 	_, err := proposeCommand[wire.Empty](ctx, s.getVolumeShard(request.Volume), kindResealAuditedNames, request)
 	return &wire.Empty{}, err
+}
+
+// waitForMirroredKeyEpoch precedes a reseal of audited names. A failback drops an epoch that the standby lacks, and no backup has these names.
+func (s *Server) waitForMirroredKeyEpoch(ctx context.Context, volume uint64, epoch uint32) error {
+	waiting, cancel := context.WithTimeout(ctx, mirroredKeyTimeout)
+	defer cancel()
+	for range periodic.ImmediateTicks(waiting, peerRetryInterval) {
+		site := s.findPairedSite()
+		if site == nil {
+			return nil
+		}
+		standby := s.fetchPeerSite(waiting, site.PeerId, site.PeerAddresses, &wire.GetSiteRequest{})
+		isMirrored, err := readLocal(s.node.Group(format.ClusterGroup), func(reader kv.Reader) bool {
+			return cluster.HasStandbyKeyEpoch(reader, s.node.GetClusterID(), standby, volume, epoch)
+		})
+		if err != nil || isMirrored {
+			return err
+		}
+	}
+	return cmp.Or(ctx.Err(), error(errcode.New(errcode.Conflict,
+		"the standby has not confirmed key epoch %d within %v, and a failback could lose what is under it; repeat the rekey once the mirror runs, or after 'blindfs mirror detach'", epoch, mirroredKeyTimeout)))
 }
 
 // hasInode implements fileaudit.InodeFinder.
