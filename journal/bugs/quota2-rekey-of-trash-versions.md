@@ -9,4 +9,7 @@ The contents of such a copy are now trashed from their creation on, which only a
 
 **Remaining.** That needs the rotation within the same pause. A rekey for an earlier rotation can still miss the version, if all of it runs between those two requests. A second rekey reseals it.
 
+**The previous release's rekey** takes a version for a file, fails to authenticate it, and exits with 7. On real processes, with versions of 0 bytes to 5 MB, the trash's list was then unchanged, `fsck` was clean,
+and every entry restored intact, both before and after a rekey by this release. The changelog has the step.
+
 **Tests.** `TestRekeyReplacesTrashVersionsByCopies` now has a full quota. `TestTrashVersionThatSpansRekeyHasNoRetiredBlocks` is new.
