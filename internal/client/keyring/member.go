@@ -135,8 +135,8 @@ func (k *Keyring) SelectApprovedBy(devices []Device, name string) []Device {
 	isDelegate := chain.FindDelegates(delegations, isSigner, func(key []byte) bool { return isExempt[VerifyingKey(key)] })
 	return slices.DeleteFunc(slices.Clone(devices), func(device Device) bool {
 		approval, _ := chain.DecodeApproval(device.approval)
-		signer := string(approval.GetSigner())
-		return isExempt[device.Key] || !isSigner[signer] && !isDelegate[signer] && !isDelegate[string(device.Key[:])]
+		signer := approval.GetSigner()
+		return isExempt[device.Key] || !isSigner[string(signer)] && !isDelegate[string(signer)] && !isDelegate[string(device.Key[:])]
 	})
 }
 

@@ -26,8 +26,8 @@ func FindDelegates(delegations []*wire.Approval, isSigner map[string]bool, isInd
 	for previousCount := -1; len(isDelegate) > previousCount; {
 		previousCount = len(isDelegate)
 		for _, delegation := range delegations {
-			signer, key := string(delegation.Signer), string(delegation.DeviceKey)
-			if (isSigner[signer] || isDelegate[signer]) && !isSigner[key] && !isDelegate[key] && !delegation.IsGroup && !isIndependent(delegation.DeviceKey) {
+			signer, key := delegation.Signer, string(delegation.DeviceKey)
+			if (isSigner[string(signer)] || isDelegate[string(signer)]) && !isSigner[key] && !isDelegate[key] && !delegation.IsGroup && !isIndependent(delegation.DeviceKey) {
 				isDelegate[key] = true
 			}
 		}

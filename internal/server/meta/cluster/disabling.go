@@ -252,7 +252,7 @@ func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesReques
 	searchedCount := 0
 	scanApprovalPage(reader, request, response, &searchedCount, func(signed []byte) {
 		approval := storedApproval{signed: signed}.decode()
-		key, signer := approval.GetDeviceKey(), string(approval.GetSigner())
+		key, signer := approval.GetDeviceKey(), approval.GetSigner()
 		isIndependent := func(key []byte) bool {
 			return getPersonName(reader, key) != "" || bytes.Equal(key, getRootKey(reader, approval.VolumeId))
 		}
@@ -266,7 +266,7 @@ func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesReques
 			delegatesByVolume[approval.VolumeId] = isDelegate
 			searchedCount += int(volume.GetKeyEpoch())
 		}
-		if isSigner[signer] || isDelegate[signer] || isDelegate[string(key)] {
+		if isSigner[string(signer)] || isDelegate[string(signer)] || isDelegate[string(key)] {
 			isListed[string(key)] = true
 			response.Devices = append(response.Devices, &wire.FindMemberDevicesResponse_Device{
 				Key: key, Name: approval.DeviceName, RecipientHash: approval.RecipientHash,
