@@ -223,7 +223,7 @@ func (m *Manager) disableDevices(ctx context.Context, request *wire.DisableDevic
 }
 
 // VisitApprovedDevices calls visit once for each device that one of signers has approved, directly or not, and that is
-// neither enrolled nor disabled. A thief or a leaver may hold such a device. It finds none unless the client administers the cluster.
+// neither enrolled nor disabled. A thief or a leaver may hold such a device. A member searches only its person's volumes.
 func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.Device, visit func(device keyring.Device, volume string)) error {
 	isVisited := map[string]bool{}
 	for batch := range slices.Chunk(signers, wire.MaxMembersPerRequest) {

@@ -27,7 +27,7 @@ type FindMemberDevicesRequest struct {
 	MemberName string                 `protobuf:"bytes,1,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	PageToken  []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// If it is not empty, the reply has instead the devices that one of these has approved, directly or not, and that are
-	// neither enrolled nor disabled. It is for administrators of the cluster.
+	// neither enrolled nor disabled. A member can name its own person's devices, and gets only those in that person's volumes.
 	SignerKeys    [][]byte `protobuf:"bytes,3,rep,name=signer_keys,json=signerKeys,proto3" json:"signer_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

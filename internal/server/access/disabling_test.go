@@ -467,6 +467,27 @@ func TestIndirectlyApprovedDevicesAreListed(t *testing.T) {
 	})
 }
 
+func TestPersonListsDevicesThatLostDeviceApproved(t *testing.T) {
+	runWithFirm(t, func(f *firm) {
+		ctx, lost := f.Context(), f.inviteAndEnrol("olga", wire.Role_ADMIN)
+		require.NoError(f, f.administrator.CreateVolume(ctx, matterName))
+		require.NoError(f, f.administrator.GrantPerson(ctx, matterName, "olga", wire.Role_ADMIN))
+		replacement, _ := f.cluster.AddPersonDevice(lost, "olga", "replacement")
+		f.cluster.AddMember(lost, volumeName, "scanner", wire.Role_ADMIN)
+		f.cluster.AddMember(lost, matterName, "printer", wire.Role_READER)
+		f.cluster.AddMember(replacement, matterName, "unrelated", wire.Role_READER)
+		disabled, err := replacement.Disable(ctx, "olga", member.DisableOptions{Device: lost.Config().Identity.Fingerprint().String()})
+		require.NoError(f, err)
+		var names []string
+		addName := func(device keyring.Device, _ string) { names = append(names, device.MemberName) }
+		require.NoError(f, replacement.VisitApprovedDevices(ctx, disabled, addName))
+		require.ElementsMatch(f, []string{"scanner", "printer"}, names)
+
+		foreign := keyring.NewDevice("olga", wire.Role_ADMIN, f.administrator.Config().Identity)
+		require.ErrorIs(f, replacement.VisitApprovedDevices(ctx, []keyring.Device{foreign}, addName), errcode.PermissionDenied)
+	})
+}
+
 func TestFalseRenewalLocksNobodyOut(t *testing.T) {
 	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
 		administrator := cluster.Dial("first", nil)

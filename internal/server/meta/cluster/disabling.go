@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 
 	"github.com/blindfs/blindfs/internal/protocol/chain"
@@ -180,10 +181,7 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 			return err
 		}
 		if len(request.SignerKeys) > 0 {
-			if !peer.IsMember {
-				findApprovedDevices(reader, request, response)
-			}
-			return nil
+			return findApprovedDevices(reader, peer, request, response)
 		}
 		if len(request.PageToken) == 0 {
 			response.HasInvitations = !peer.IsMember && len(listOpenInvitations(reader, request.MemberName)) > 0
@@ -207,7 +205,7 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 			return nil
 		}
 		name := []byte(request.MemberName)
-		scanApprovalPage(reader, request, response, new(int), func(signed []byte) {
+		scanApprovalPage(reader, allVolumePrefixes, request, response, new(int), func(signed []byte) {
 			if bytes.Contains(signed, name) {
 				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName && !approval.IsGroup {
 					addDevice(approval)
@@ -218,17 +216,41 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 	})
 }
 
-// scanApprovalPage visits one page of the approvals of all volumes, and sets the token of the next. visit can add
+// allVolumePrefixes makes scanApprovalPage visit every volume.
+var allVolumePrefixes = []string{""}
+
+// listPersonVolumePrefixes returns the sorted, encoded IDs of the volumes and groups that store a role for a device of person.
+func listPersonVolumePrefixes(reader kv.Reader, person string) (prefixes []string) {
+	var names []string
+	for _, enrolment := range listEnrolments(reader, person) {
+		names = append(names, listDeviceVolumes(reader, enrolment.DeviceKey)...)
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		prefixes = append(prefixes, string(binary.BigEndian.AppendUint64(nil, findVolumeByName(reader, name).GetId())))
+	}
+	slices.Sort(prefixes)
+	return prefixes
+}
+
+// scanApprovalPage visits one page of the approvals under volumePrefixes, and sets the token of the next. visit can add
 // its own reads to searchedCount.
-func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, searchedCount *int, visit func(signed []byte)) {
-	scanPrefix(reader, []byte{prefixApproval}, request.PageToken, func(suffix, signed []byte) bool {
-		if *searchedCount++; *searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
-			response.NextPageToken = suffix
-			return false
+func scanApprovalPage(reader kv.Reader, volumePrefixes []string, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, searchedCount *int, visit func(signed []byte)) {
+	for _, prefix := range volumePrefixes {
+		start, isResumed := bytes.CutPrefix(request.PageToken, []byte(prefix))
+		if len(response.NextPageToken) > 0 || !isResumed && prefix < string(request.PageToken) {
+			continue
+		} else if !isResumed {
+			start = nil
 		}
-		visit(signed)
-		return true
-	})
+		scanPrefix(reader, append([]byte{prefixApproval}, prefix...), start, func(suffix, signed []byte) bool {
+			if *searchedCount++; *searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
+				response.NextPageToken = append([]byte(prefix), suffix...)
+				return false
+			}
+			visit(signed)
+			return true
+		})
+	}
 }
 
 // listDelegations returns the approvals of the present and former administrators of a volume.
@@ -243,14 +265,22 @@ func listDelegations(reader kv.Reader, volume *wire.Volume) []*wire.Approval {
 	return chain.DecodeDelegations(volume, records)
 }
 
-// findApprovedDevices leaves out enrolled devices, because a signer cannot have chosen their keys.
-func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse) {
+// findApprovedDevices leaves out enrolled devices, because a signer cannot have chosen their keys. A member can ask about the
+// devices of its own person, in that person's volumes.
+func findApprovedDevices(reader kv.Reader, peer rpc.Peer, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse) error {
+	volumePrefixes := allVolumePrefixes
+	if peer.IsMember {
+		if slices.ContainsFunc(request.SignerKeys, func(key []byte) bool { return getPersonName(reader, key) != request.MemberName }) {
+			return errcode.New(errcode.PermissionDenied, "signer_keys has a device that is not enrolled as %q", request.MemberName)
+		}
+		volumePrefixes = listPersonVolumePrefixes(reader, request.MemberName)
+	}
 	isSigner, isListed, delegatesByVolume := map[string]bool{}, map[string]bool{}, map[uint64]map[string]bool{}
 	for _, key := range request.SignerKeys {
 		isSigner[string(key)] = true
 	}
 	searchedCount := 0
-	scanApprovalPage(reader, request, response, &searchedCount, func(signed []byte) {
+	scanApprovalPage(reader, volumePrefixes, request, response, &searchedCount, func(signed []byte) {
 		approval := storedApproval{signed: signed}.decode()
 		key, signer := approval.GetDeviceKey(), approval.GetSigner()
 		isIndependent := func(key []byte) bool {
@@ -274,4 +304,5 @@ func findApprovedDevices(reader kv.Reader, request *wire.FindMemberDevicesReques
 			})
 		}
 	})
+	return nil
 }
