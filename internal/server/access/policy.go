@@ -30,7 +30,7 @@ type Requirement struct {
 	AllowsDeletedVolume bool
 	// FollowsVolumeCheck spares a cluster administrator the check that Volume is not deleted, because an earlier request has made it.
 	FollowsVolumeCheck bool
-	// AllowsOperator leaves the proof of a provenRequest to its handler.
+	// AllowsOperator leaves the proof of a provenRequest to its handler, if that needs one.
 	AllowsOperator bool
 	// Session, unless it is 0, must belong to the caller.
 	Session uint64
@@ -322,7 +322,9 @@ func listRules() []rule {
 		newRoleRule(wire.SetTrashPolicy, admin),
 		newRoleRule(wire.ReadFileAudit, admin),
 		newRule(wire.ListAuditedNames, func(r *wire.ListAuditedNamesRequest) Requirement {
-			return RequireRole(getWriterRole(!r.OmitNames), r.Volume)
+			requirement := RequireRole(getWriterRole(!r.OmitNames), r.Volume)
+			requirement.AllowsOperator = r.OmitNames // No device has a role while the members await their confirmation.
+			return requirement
 		}),
 		newRule(wire.ResealAuditedNames, func(r *wire.ResealAuditedNamesRequest) Requirement {
 			requirement := RequireRole(admin, r.Volume)

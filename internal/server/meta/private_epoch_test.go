@@ -9,6 +9,7 @@ import (
 
 	"github.com/blindfs/blindfs/internal/admin/backup"
 	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
@@ -73,5 +74,20 @@ func TestOlderClientConfirmsPrivateEpoch(t *testing.T) {
 		s.requireFiles(volume, s.files)
 		_, err = metaclient.Call(s.Context(), s.admin.Meta(), format.ClusterGroup, wire.RestoreVolume, request)
 		require.NoError(s, err)
+	})
+}
+
+func TestRekeyBeforeConfirmation(t *testing.T) {
+	runInPrivateEpoch(t, func(s *recoveryScenario, _ *client.Client) {
+		rekey := func() error {
+			require.NoError(s, s.admin.RotateKey(s.Context(), simcluster.VolumeName))
+			_, err := s.openVolume(simcluster.VolumeName).Rekey(s.Context(), &namespace.RekeyProgress{})
+			return err
+		}
+		require.NoError(s, rekey(), "the file audit has no name")
+		s.removeFile("file")
+		require.ErrorContains(s, rekey(), "backup confirm", "the device's revocation may be lost, so it must not change the audit")
+		require.NoError(s, backup.ConfirmMembers(s.Context(), s.admin, simcluster.VolumeName, func([]*wire.Approval) error { return nil }))
+		require.NoError(s, rekey())
 	})
 }
