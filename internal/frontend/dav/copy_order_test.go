@@ -1,18 +1,26 @@
 package dav
 
 import (
+	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -163,5 +171,119 @@ func TestDownloadsThatFeedUploadsDoNotDeadlock(t *testing.T) {
 			require.Equal(t, http.StatusCreated, <-status)
 			s.requireContent("/"+strings.Repeat("c", index+1), contents)
 		}
+	})
+}
+
+// runCopyBeside calls change between each two requests of a COPY of /source in turn, and expects each of contents in the copy.
+func runCopyBeside(t *testing.T, files map[string]string, change func(context.Context, *vfs.Volume) error, contents ...string) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		for delay, isFinished := distantDelay/2, false; !isFinished; delay += 2 * distantDelay {
+			require.NoError(t, errors.Join(volume.RemoveAll(ctx, "/source"), volume.RemoveAll(ctx, "/copy")))
+			for name, text := range files {
+				require.NoError(t, errors.Join(volume.MkdirAll(ctx, path.Dir(name), 0o755), volume.WriteFile(ctx, name, []byte(text), 0o644)))
+			}
+			status := distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+			time.Sleep(delay)
+			_, err := volume.Stat(ctx, "/copy")
+			isFinished = err == nil
+			require.NoError(t, change(ctx, volume))
+			require.Equal(t, http.StatusCreated, <-status, "after %v", delay)
+			require.Subset(t, near.readFilesBelow("/copy"), contents, "after %v", delay)
+		}
+	})
+}
+
+func (s *testServer) readFilesBelow(directory string) (contents []string) {
+	entries, err := s.volume.ReadDir(s.Context(), directory)
+	require.NoError(s, err)
+	for _, entry := range entries {
+		if name := path.Join(directory, entry.Name()); entry.IsDir() {
+			contents = append(contents, s.readFilesBelow(name)...)
+		} else {
+			data, err := s.volume.ReadFile(s.Context(), name)
+			require.NoError(s, err)
+			contents = append(contents, string(data))
+		}
+	}
+	return contents
+}
+
+func TestCopyOmitsNoRenamedFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	files := map[string]string{"/source/a": "a", "/source/b": "b", "/source/x/y/c": "c", "/source/z/d": "d"}
+	for renames, expected := range map[string][]string{
+		"a:a.1 b:a":       {"a", "b", "c", "d"},
+		"x/y/c:c":         {"a", "b", "c", "d"},
+		"x/y/c:a":         {"b", "c", "d"},
+		"x/y:y":           {"a", "b", "c", "d"},
+		"x:t z:x t:z":     {"a", "b", "c", "d"},
+		"a:t x:a t:x":     {"a", "b", "c", "d"},
+		"x/y:y x:y/x b:x": {"a", "b", "c", "d"},
+	} {
+		t.Run(renames, func(t *testing.T) {
+			runCopyBeside(t, files, func(ctx context.Context, volume *vfs.Volume) (err error) {
+				for rename := range strings.FieldsSeq(renames) {
+					oldName, newName, _ := strings.Cut(rename, ":")
+					err = errors.Join(err, volume.Rename(ctx, "/source/"+oldName, "/source/"+newName))
+				}
+				return err
+			}, expected...)
+		})
+	}
+}
+
+// No two listings of the source agree, and one file keeps moving between two depths.
+func TestCopyOfContinuouslyChangingTree(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		require.NoError(t, errors.Join(
+			volume.MkdirAll(ctx, "/source/x/y", 0o755), volume.WriteFile(ctx, "/source/moved", []byte("moved"), 0o644),
+			volume.WriteFile(ctx, "/source/x/saved", []byte("saved"), 0o644), volume.WriteFile(ctx, "/source/spooled", nil, 0o644),
+		))
+		names, random := [2]string{"/source/moved", "/source/x/y/moved"}, rand.New(rand.NewPCG(1, 2))
+		for index := range 6 {
+			destination := "/copy" + strconv.Itoa(index)
+			status := distant.startRequest("COPY", "/source", http.NoBody, "Destination", destination)
+			for ; len(status) == 0; names[0], names[1] = names[1], names[0] {
+				require.NoError(t, errors.Join(
+					volume.Rename(ctx, names[0], names[1]),
+					volume.WriteFile(ctx, "/source/x/~saved", []byte("saved"), 0o644), volume.Rename(ctx, "/source/x/~saved", "/source/x/saved"),
+					volume.Rename(ctx, "/source/spooled", "/spooled"), volume.WriteFile(ctx, "/source/spooled", nil, 0o644),
+				))
+				time.Sleep(time.Duration(random.Int64N(int64(2 * distantDelay))))
+			}
+			require.Equal(t, http.StatusCreated, <-status)
+			require.Contains(t, near.readFilesBelow(destination), "moved")
+			near.requireContent(destination+"/x/saved", "saved")
+		}
+	})
+}
+
+// Above maxCapturedEntries, the capture of an entry can follow its listing by more than the grace period.
+func TestCopyTakesSuccessorOfFileThatEnteredTrash(t *testing.T) {
+	var resumeTime atomic.Pointer[time.Time]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if get, isGet := request.(*wire.GetInodeRequest); isGet && get.IncludeExtendedAttributes && format.FileID(get.File) != format.RootID && resumeTime.Load() != nil {
+			time.Sleep(time.Until(*resumeTime.Load()))
+		}
+	}
+	simcluster.Run(t, simcluster.Options{MetaCount: 1, Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
+		s, ctx := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), "")), t.Context()
+		require.NoError(t, s.volume.MkdirAll(ctx, "/source/removed", 0o755))
+		for _, name := range []string{"/source/saved", "/source/deleted", "/source/removed/moved", "/successor"} {
+			require.NoError(t, s.volume.WriteFile(ctx, name, []byte(name), 0o644))
+		}
+		resumeTime.Store(new(time.Now().Add(25 * time.Second)))
+		status := s.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+		time.Sleep(time.Second)
+		other, err := vfs.NewClient(cluster.Dial("other", nil), "").Volume(ctx, strings.ToLower(t.Name()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(
+			other.Rename(ctx, "/successor", "/source/saved"), other.Remove(ctx, "/source/deleted"),
+			other.Rename(ctx, "/source/removed/moved", "/source/moved"), other.Remove(ctx, "/source/removed"),
+		))
+		require.Equal(t, http.StatusCreated, <-status)
+		require.Equal(t, []string{"/source/removed/moved", "/successor"}, s.readFilesBelow("/copy"))
 	})
 }

@@ -84,11 +84,6 @@ func (v routedVolume) Open(ctx context.Context, name string) (*vfs.File, error) 
 	return volume.Open(ctx, name)
 }
 
-func (v routedVolume) Readlink(ctx context.Context, name string) (string, error) {
-	volume, name := v.routePath(name)
-	return volume.Readlink(ctx, name)
-}
-
 func (v routedVolume) ExtendedAttributes(ctx context.Context, name string) (map[string][]byte, error) {
 	volume, routed := v.routePath(name)
 	if volume == v.Volume && routed != name {
