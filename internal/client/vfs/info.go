@@ -45,6 +45,11 @@ func IsFileUnchanged(earlier, later fs.FileInfo) bool {
 		(a.Mode.IsDir() || a.PlaintextGeneration == b.PlaintextGeneration && a.ModifyTime.Equal(b.ModifyTime))
 }
 
+// GetWindowsAttributes returns what CopyWindowsAttributes copies from a file that this package has described.
+func GetWindowsAttributes(info fs.FileInfo) (birthTime time.Time, dosAttributes uint32) {
+	return info.(*fileInfo).info.BirthTime, info.(*fileInfo).info.DOSAttributes
+}
+
 // GetLinkTarget returns the target of a symbolic link that this package has described, and "" for another type.
 func GetLinkTarget(info fs.FileInfo) string { return info.(*fileInfo).info.Target }
 

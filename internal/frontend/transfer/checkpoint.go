@@ -116,6 +116,10 @@ func (c *copier) getVersionIn(ctx context.Context, volume *vfs.Volume, path stri
 		}
 		key += fmt.Sprintf(" %d %d %q", attributes.UID, attributes.GID, extended)
 	}
+	if c.KeepExtendedAttributes && c.isBetweenVolumes() {
+		birthTime, dosAttributes := vfs.GetWindowsAttributes(info)
+		key += fmt.Sprintf(" %d %d %d", birthTime.Unix(), birthTime.Nanosecond(), dosAttributes)
+	}
 	return fileVersion{key: key, info: info}
 }
 

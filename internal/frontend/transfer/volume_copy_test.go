@@ -78,3 +78,18 @@ func TestCopyOmitsWebDAVLocks(t *testing.T) {
 		require.Equal(t, map[string][]byte{"user.note": []byte("value")}, attributes)
 	})
 }
+
+func TestRerunCopiesChangedWindowsAttributes(t *testing.T) {
+	runWithTwoVolumes(t, func(t *testing.T, source, destination *vfs.Volume) {
+		ctx, options := t.Context(), Options{Recursive: true, KeepExtendedAttributes: true, CheckpointDirectory: t.TempDir()}
+		writeEntry(t, source, "/tree/file", "text")
+		for _, change := range []namespace.AttributeChange{{DOSAttributes: new(uint32(2))}, {DOSAttributes: new(uint32(6))}, {BirthTime: new(time.Unix(1e8, 0))}} {
+			expected, err := source.Inodes().SetAttributes(ctx, getFileID(t, source, "/tree/file"), change)
+			require.NoError(t, err)
+			require.NoError(t, Copy(ctx, source, "/tree", destination, "/tree", options))
+			actual, err := destination.Inodes().Stat(ctx, getFileID(t, destination, "/tree/file"))
+			require.NoError(t, err)
+			require.Equal(t, []any{expected.DOSAttributes, expected.BirthTime}, []any{actual.DOSAttributes, actual.BirthTime})
+		}
+	})
+}
