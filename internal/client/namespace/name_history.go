@@ -13,8 +13,10 @@ type TracedEntry struct {
 	// LinkCount and ChangeIndex are those of the inode.
 	LinkCount   uint32
 	ChangeIndex uint64
+	// IsUnchanged is set if no rename or removal of the entry is on record.
+	IsUnchanged bool
 	Parent      format.FileID
-	// HasName reports whether the entry has name in Parent. It is nil if the entry was removed, or its history is not known.
+	// HasName reports whether the entry has name in Parent. It is nil unless its history is known and ends with a rename.
 	HasName func(name string) bool
 }
 
@@ -39,7 +41,7 @@ func (t *Tree) TraceEntry(ctx context.Context, id, parent format.FileID, name st
 			}
 		}
 	}
-	if last != nil {
+	if traced.IsUnchanged = last == nil; last != nil {
 		copy(traced.Parent[:], last.DestinationParent)
 		traced.HasName = func(name string) bool {
 			return slices.Contains(t.listEntryDigests(entryName{traced.Parent, name}), last.Destination)

@@ -97,8 +97,8 @@ func (h *Handle) removeName(ctx context.Context, n *node) error {
 		defer h.reportModification(ChangeStreamName)
 		return n.inodes.RemoveExtendedAttribute(ctx, n.id, streamPrefix+h.streamName)
 	}
-	for {
-		if err := h.removeEntry(ctx, n); !errors.Is(err, errcode.Conflict) {
+	for attemptIndex := 0; ; attemptIndex++ {
+		if err := h.removeEntry(ctx, n, attemptIndex); !errors.Is(err, errcode.Conflict) {
 			return err
 		}
 		if _, err := h.followRename(ctx, n); errors.Is(err, ntstatus.FileDeleted) {
@@ -109,11 +109,11 @@ func (h *Handle) removeName(ctx context.Context, n *node) error {
 	}
 }
 
-// removeEntry fails with Conflict unless the link of h names its file.
-func (h *Handle) removeEntry(ctx context.Context, n *node) error {
+// removeEntry fails with Conflict unless newEntryCondition holds.
+func (h *Handle) removeEntry(ctx context.Context, n *node, attemptIndex int) error {
 	entry := h.getLink()
 	err := n.volume.changeEntries(ctx, entry, location{}, func() error {
-		return n.inodes.ChangeWithin(ctx, namespace.Ancestry{entry.newCondition(n.id)}, func(conditional *vfs.Inodes) error {
+		return n.inodes.ChangeWithin(ctx, namespace.Ancestry{h.newEntryCondition(entry, attemptIndex)}, func(conditional *vfs.Inodes) error {
 			if h.isDirectory {
 				return conditional.RemoveDirectory(ctx, entry.getParent(), entry.getName())
 			}

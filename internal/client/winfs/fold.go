@@ -105,9 +105,9 @@ func (index *nameIndex) addName(name string) {
 	index.names[folded] = append(index.names[folded], name)
 }
 
-func (index *nameIndex) removeName(name string) {
+func (index *nameIndex) removeName(name string, folding naming.Folding) {
 	folded := foldName(name)
-	if index.names[folded] = slices.DeleteFunc(index.names[folded], func(stored string) bool { return stored == name }); len(index.names[folded]) == 0 {
+	if index.names[folded] = slices.DeleteFunc(index.names[folded], func(stored string) bool { return folding.AreEqual(stored, name) }); len(index.names[folded]) == 0 {
 		delete(index.names, folded)
 	}
 }
@@ -143,10 +143,12 @@ func (v *volume) changeDirectory(ctx context.Context, directory format.FileID, r
 			return err
 		}
 		// The directory's generation advances for each entry that has changed.
-		if index.generation++; removedName != "" && targetName != "" && !v.inodes.GetNameFolding().AreEqual(removedName, targetName) {
+		folding := v.inodes.GetNameFolding()
+		if index.generation++; removedName != "" && targetName != "" && !folding.AreEqual(removedName, targetName) {
 			index.generation++
 		}
-		if index.removeName(removedName); targetName != "" && !isReplacement {
+		if index.removeName(removedName, folding); targetName != "" {
+			index.removeName(targetName, folding) // A replacement can change the spelling.
 			index.addName(targetName)
 		}
 		return nil

@@ -16,6 +16,9 @@ import (
 // maxFollowAttempts bounds the searches for an entry that other clients keep renaming.
 const maxFollowAttempts = 16
 
+// maxIndexedAttempts bounds the attempts of a rename or removal that any change of the inode fails, such as a chmod.
+const maxIndexedAttempts = 3
+
 // isNameLost reports whether err is the result of followRename for an entry that was removed or cannot be found.
 func isNameLost(err error) bool {
 	return errors.Is(err, ntstatus.FileRenamed) || errors.Is(err, ntstatus.FileDeleted)
@@ -42,11 +45,42 @@ func (h *Handle) UpdatePath(ctx context.Context) error {
 // followRename describes the handle's file, and updates its link unless that still names the file. It fails with FileDeleted
 // if the file has no name, and with FileRenamed if none is known to be the handle's. It requires the exclusive gate.
 func (h *Handle) followRename(ctx context.Context, n *node) (namespace.Info, error) {
-	info, err := n.lookUpOwnEntry(ctx, h.getLink())
+	info, err := h.confirmLink(ctx, n)
 	if errors.Is(err, ntstatus.FileRenamed) {
 		return h.replaceLink(ctx, n)
 	}
 	return info, err
+}
+
+// confirmLink is lookUpOwnEntry, but also fails for a later entry of the same file at the handle's link. It requires the exclusive gate.
+func (h *Handle) confirmLink(ctx context.Context, n *node) (namespace.Info, error) {
+	entry := h.getLink()
+	info, err := n.lookUpOwnEntry(ctx, entry)
+	if err != nil || info.ChangeIndex == h.lookupChangeIndex {
+		return info, err
+	}
+	switch traced, err := h.traceEntry(ctx, n); {
+	case err != nil && !isMissing(err):
+		return info, err
+	case traced.IsUnchanged, traced.HasName != nil && traced.Parent == entry.getParent() && traced.HasName(entry.getName()):
+		h.foundLink, h.lookupChangeIndex = entry, traced.ChangeIndex
+		return info, nil
+	}
+	return info, ntstatus.FileRenamed
+}
+
+func (h *Handle) traceEntry(ctx context.Context, n *node) (namespace.TracedEntry, error) {
+	return n.inodes.TraceEntry(ctx, n.id, h.foundLink.getParent(), h.foundLink.getName(), h.lookupChangeIndex)
+}
+
+// newEntryCondition returns the condition that entry is still the handle's own. A conflict calls for followRename. attemptIndex
+// counts those. It requires the exclusive gate.
+func (h *Handle) newEntryCondition(entry link, attemptIndex int) namespace.EntryCondition {
+	condition := entry.newCondition(h.node.id)
+	if attemptIndex < maxIndexedAttempts {
+		condition.ChangeIndex = h.lookupChangeIndex
+	}
+	return condition
 }
 
 // replaceLink is followRename, but rebuilds the link in any case.
@@ -85,10 +119,10 @@ func (h *Handle) replaceLink(ctx context.Context, n *node) (namespace.Info, erro
 func (h *Handle) findEntry(ctx context.Context, n *node) (location, error) {
 	entry := h.getLink()
 	parent, name := entry.getParent(), entry.getName()
-	info, err := n.lookUpOwnEntry(ctx, entry)
+	info, err := h.confirmLink(ctx, n)
 	if errors.Is(err, ntstatus.FileRenamed) {
 		var traced namespace.TracedEntry
-		switch traced, err = n.inodes.TraceEntry(ctx, n.id, h.foundLink.getParent(), h.foundLink.getName(), h.lookupChangeIndex); {
+		switch traced, err = h.traceEntry(ctx, n); {
 		case isMissing(err), err == nil && traced.LinkCount == 0:
 			return location{}, ntstatus.FileDeleted
 		case err != nil:

@@ -358,6 +358,7 @@ func (o *opening) createFile(ctx context.Context, parent namespace.Info) error {
 		}
 		return o.volume.changeEntries(ctx, link{}, o.target, func() (err error) {
 			o.target.info, err = n.inodes.Link(ctx, n.id, parent.ID, o.target.getName(), false)
+			o.Handle.lookupChangeIndex = o.target.info.ChangeIndex
 			return err
 		})
 	})

@@ -19,6 +19,7 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 	if h.access&Delete == 0 {
 		return ntstatus.AccessDenied
 	}
+	attemptIndex := 0
 	rename := func(n *node, source link, target location, requested link) error {
 		if source.isSameEntry(target.link) {
 			if target.getName() == requested.getName() {
@@ -29,10 +30,15 @@ func (h *Handle) Rename(ctx context.Context, path string, mayReplace bool) error
 		return h.claimTarget(ctx, target, mayReplace, func(inodes *vfs.Inodes, conditions namespace.Ancestry) error {
 			destination, flags := requested, namespace.RenameNoReplace
 			if target.exists {
-				destination, flags = target.link, 0
+				flags = 0
 			}
+			if target.exists && !requested.isSameEntry(target.link) { // The volume does not ignore the difference.
+				destination = target.link
+			}
+			conditions = append(conditions, h.newEntryCondition(source, attemptIndex))
+			attemptIndex++
 			err := n.volume.changeEntries(ctx, source, location{link: destination, exists: target.exists}, func() error {
-				return inodes.ChangeWithin(ctx, append(conditions, source.newCondition(n.id)), func(conditional *vfs.Inodes) error {
+				return inodes.ChangeWithin(ctx, conditions, func(conditional *vfs.Inodes) error {
 					return conditional.Rename(ctx, source.getParent(), source.getName(), destination.getParent(), destination.getName(), flags)
 				})
 			})
@@ -135,7 +141,7 @@ func (h *Handle) attemptNameChange(ctx context.Context, names []string, change n
 			return ntstatus.DeletePending
 		}
 		// A change between two names of the handle's file may send no request that would reveal a stale link.
-		if source := h.getLink(); source.isSameEntry(target.link) != (target.exists && target.info.ID == n.id) {
+		if source := h.getLink(); source.isSameEntry(target.link) || target.exists && target.info.ID == n.id {
 			if _, err := h.followRename(ctx, n); err != nil && (!isNameLost(err) || source.isSameEntry(target.link)) {
 				return err
 			}

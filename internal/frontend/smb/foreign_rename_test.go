@@ -1,18 +1,23 @@
 package smb_test
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 	"github.com/blindfs/blindfs/internal/verify/smbclient"
 )
 
@@ -169,6 +174,9 @@ func TestDeleteOnCloseFollowsRenameOfOneOfTwoHardLinks(t *testing.T) {
 func TestDeleteOnCloseFollowsItsOwnHardLink(t *testing.T) {
 	for steps, expected := range map[string][]string{
 		"mv brief a; mv a b; ln b link":                         {"link"},
+		"mv brief old; ln old brief":                            {"brief"},
+		"mv brief old; mv old brief":                            nil,
+		"ln brief link; rotate; mv link a":                      {"a"},
 		"ln brief link; rm link; mv brief a":                    nil,
 		"ln brief link; mv brief a; mv link b; mv a link":       {"b"},
 		"ln brief link; mv brief a; rm link; mv a b; ln b a":    {"a"},
@@ -206,5 +214,54 @@ func TestIdleHandlePreventsRenameOfItsNewDirectory(t *testing.T) {
 		time.Sleep(time.Minute)
 		err := f.bob.openFile("archive", winfs.Delete, winfs.ShareAll).Rename("closed", false)
 		knownbug.ExpectFailure(f, "smb1", func(t require.TestingT) { require.Equal(t, ntstatus.AccessDenied, err) })
+	})
+}
+
+func TestRenameMovesOwnEntryAndNotLaterLinkAtItsOldName(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(0)
+		f.renameEntry("/inbox/brief", "/inbox/moved")
+		require.NoError(f, f.other.Link(f.Context(), "/inbox/moved", "/inbox/brief"))
+		require.NoError(f, file.Rename(`inbox\final`, false))
+		f.requireNames("/inbox", "brief", "final")
+
+		f.renameEntry("/inbox/final", "/inbox/moved")
+		require.NoError(f, f.other.Link(f.Context(), "/inbox/moved", "/inbox/final"))
+		require.Equal(f, ntstatus.ObjectNameCollision, file.Rename(`inbox\final`, false))
+	})
+}
+
+func TestDeleteOnCloseSparesRestoredFile(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(winfs.DeleteOnClose)
+		require.NoError(f, f.other.Remove(f.Context(), "/inbox/brief"))
+		entries, err := f.other.ListTrash(f.Context())
+		require.NoError(f, err)
+		_, err = f.other.RestoreTrash(f.Context(), entries[0].ID, "")
+		require.NoError(f, err)
+		require.Equal(f, ntstatus.FileRenamed, file.Close())
+		f.requireNames("/inbox", "brief")
+	})
+}
+
+func TestContinuousAttributeChangesStarveNoRenameOrDeletion(t *testing.T) {
+	runRenameTest(t, func(f renameFixture) {
+		file := f.openBrief(winfs.DeleteOnClose)
+		info, err := f.other.Stat(f.Context(), "/inbox/brief")
+		require.NoError(f, err)
+		f.cluster.Net.SetHostFaults("alice", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+		ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+		var changes sync.WaitGroup
+		defer changes.Wait()
+		defer cancel()
+		changes.Go(func() {
+			for range periodic.Ticks(ctx, oneWayDelay/2) {
+				_, _ = f.other.Inodes().SetAttributes(ctx, info.Sys().(*vfs.Attributes).ID, namespace.AttributeChange{ModifyTime: new(time.Now())})
+			}
+		})
+		require.NoError(f, file.Rename(`inbox\final`, false))
+		require.NoError(f, file.Close())
+		require.NoError(f, ctx.Err())
+		f.requireNames("/inbox")
 	})
 }

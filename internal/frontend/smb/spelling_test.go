@@ -40,3 +40,18 @@ func TestLaptopsShareOneEntryOnVolumeThatIgnoresCase(t *testing.T) {
 		require.ElementsMatch(t, []string{".", "..", "Memo", "Why\uf025"}, bob.listNames("*"))
 	})
 }
+
+func TestRenameThatReplacesFileChangesSpelling(t *testing.T) {
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{IgnoresCase: true}, func(t *testing.T, cluster *simcluster.Cluster) {
+		alice := startLaptop(t, cluster, "alice")
+		for oldName, newName := range map[string]string{"brief": "Brief", "why\uf025": "Why\uf025"} {
+			alice.writeFile(oldName, "old")
+			file := alice.openFile("save.tmp", winfs.Delete, winfs.ShareAll)
+			require.NoError(t, file.Rename(newName, true))
+			require.Equal(t, []string{newName}, alice.listNames(oldName))
+			require.NoError(t, file.Rename("moved"+oldName, false))
+			require.Equal(t, ntstatus.ObjectNameNotFound, alice.tryOpen(oldName, winfs.ReadData, winfs.ShareAll))
+		}
+	})
+}
