@@ -10,7 +10,6 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +18,6 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
-	"github.com/blindfs/blindfs/internal/protocol/rpc"
-	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -262,28 +259,22 @@ func TestCopyOfContinuouslyChangingTree(t *testing.T) {
 
 // Above maxCapturedEntries, the capture of an entry can follow its listing by more than the grace period.
 func TestCopyTakesSuccessorOfFileThatEnteredTrash(t *testing.T) {
-	var resumeTime atomic.Pointer[time.Time]
-	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
-		if get, isGet := request.(*wire.GetInodeRequest); isGet && get.IncludeExtendedAttributes && format.FileID(get.File) != format.RootID && resumeTime.Load() != nil {
-			time.Sleep(time.Until(*resumeTime.Load()))
-		}
-	}
-	simcluster.Run(t, simcluster.Options{MetaCount: 1, Observe: observe}, func(t *testing.T, cluster *simcluster.Cluster) {
-		s, ctx := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), "")), t.Context()
-		require.NoError(t, s.volume.MkdirAll(ctx, "/source/removed", 0o755))
+	runWithSimulatedServer(t, func(s *testServer) {
+		volume, ctx := s.volume, s.Context()
+		require.NoError(s, volume.MkdirAll(ctx, "/source/removed", 0o755))
 		for _, name := range []string{"/source/saved", "/source/deleted", "/source/removed/moved", "/successor"} {
-			require.NoError(t, s.volume.WriteFile(ctx, name, []byte(name), 0o644))
+			require.NoError(s, volume.WriteFile(ctx, name, []byte(name), 0o644))
 		}
-		resumeTime.Store(new(time.Now().Add(25 * time.Second)))
-		status := s.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
-		time.Sleep(time.Second)
-		other, err := vfs.NewClient(cluster.Dial("other", nil), "").Volume(ctx, strings.ToLower(t.Name()))
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(
-			other.Rename(ctx, "/successor", "/source/saved"), other.Remove(ctx, "/source/deleted"),
-			other.Rename(ctx, "/source/removed/moved", "/source/moved"), other.Remove(ctx, "/source/removed"),
+		source, err := volume.Inodes().Lookup(ctx, format.RootID, "source")
+		require.NoError(s, err)
+		entries, err := listTree(ctx, volume.Inodes(), &copiedEntry{info: source, destination: "/copy"})
+		require.NoError(s, errors.Join(
+			err, volume.Rename(ctx, "/successor", "/source/saved"), volume.Remove(ctx, "/source/deleted"),
+			volume.Rename(ctx, "/source/removed/moved", "/source/moved"), volume.Remove(ctx, "/source/removed"),
 		))
-		require.Equal(t, http.StatusCreated, <-status)
-		require.Equal(t, []string{"/source/removed/moved", "/successor"}, s.readFilesBelow("/copy"))
+		time.Sleep(time.Minute)
+		e := &exchange{ctx: ctx, volume: routedVolume{Volume: volume}, request: s.newRequest("COPY", "/source", nil), path: "/source", destination: "/copy"}
+		require.NoError(s, e.copyEntries(volume.Inodes(), entries, true, false))
+		require.Equal(s, []string{"/source/removed/moved", "/successor"}, s.readFilesBelow("/copy"))
 	})
 }
