@@ -28,6 +28,63 @@ const TrashNoticeDelay = 5 * time.Second
 // an entry. It fails with content.ErrNameChanged unless the file has that entry. It adds nothing and returns nil below feature
 // level 4, or if the trash is disabled. After any error, the caller must not overwrite the file.
 func (t *Tree) AddTrashVersion(ctx context.Context, parent format.FileID, name string, id format.FileID) (*format.FileID, error) {
+	return t.addTrashVersion(ctx, entryName{parent, name}, id, func(format.FileID, uint64) error { return nil })
+}
+
+// spareVersion is a trash version whose save has failed.
+type spareVersion struct {
+	id         format.FileID
+	generation uint64
+}
+
+// OverwriteInPlace calls overwrite with the result of AddTrashVersion. If an earlier call has failed, and has left the current
+// generation in the trash, the new version enters the trash only after overwrite has succeeded. So repeated failures add one.
+func (t *Tree) OverwriteInPlace(ctx context.Context, parent format.FileID, name string, id format.FileID, overwrite func(versionID *format.FileID) error) error {
+	var pinned spareVersion
+	isOverwritten := false
+	versionID, err := t.addTrashVersion(ctx, entryName{parent, name}, id, func(versionID format.FileID, generation uint64) error {
+		if isOverwritten {
+			return errcode.Conflict // A further attempt has pinned the new contents.
+		}
+		if pinned = (spareVersion{versionID, generation}); !t.hasSpareVersion(ctx, id, generation) {
+			return nil
+		}
+		if err := overwrite(&versionID); err != nil {
+			return &overwriteError{err}
+		}
+		isOverwritten = true
+		return nil
+	})
+	if isOverwritten {
+		return nil // After an error, the spare version has the old contents.
+	} else if failure, ok := errors.AsType[*overwriteError](err); ok {
+		return failure.cause
+	} else if err != nil {
+		return err
+	}
+	if err = overwrite(versionID); err != nil && versionID != nil {
+		t.spareVersions.Add(id, pinned)
+	}
+	return err
+}
+
+// overwriteError keeps addTrashVersion from translating or retrying cause.
+type overwriteError struct{ cause error }
+
+func (e *overwriteError) Error() string { return e.cause.Error() }
+
+// hasSpareVersion reports whether the trash has a spareVersion of generation of the file id.
+func (t *Tree) hasSpareVersion(ctx context.Context, id format.FileID, generation uint64) bool {
+	spare, ok := t.spareVersions.Get(id)
+	if !ok || spare.generation != generation {
+		return false
+	}
+	_, err := t.fetchInode(ctx, &wire.GetInodeRequest{File: spare.id[:], OmitState: true, AllowTrashed: true})
+	return err == nil // The inode is deleted with its record.
+}
+
+// addTrashVersion calls afterPin in each attempt, between the pin of a generation and the creation of the trash record.
+func (t *Tree) addTrashVersion(ctx context.Context, entry entryName, id format.FileID, afterPin func(versionID format.FileID, generation uint64) error) (*format.FileID, error) {
 	if isSupported, err := t.volume.Client.HasMetaFeatureLevel(ctx, format.FeatureLevel4); !isSupported {
 		return nil, err
 	}
@@ -36,7 +93,7 @@ func (t *Tree) AddTrashVersion(ctx context.Context, parent format.FileID, name s
 	}
 	for {
 		versionID := format.NewFileIDInShard(t.volume.Client.ShardCount(), t.volume.GetFile(id).Shard)
-		switch err := t.attemptTrashVersion(ctx, entryName{parent, name}, id, versionID); {
+		switch err := t.attemptTrashVersion(ctx, entry, id, versionID, afterPin); {
 		case err == nil:
 			return &versionID, nil
 		case errors.Is(err, errcode.Conflict), errors.Is(err, errcode.FileDeleted):
@@ -49,7 +106,7 @@ func (t *Tree) AddTrashVersion(ctx context.Context, parent format.FileID, name s
 	}
 }
 
-func (t *Tree) attemptTrashVersion(ctx context.Context, entry entryName, id, versionID format.FileID) (err error) {
+func (t *Tree) attemptTrashVersion(ctx context.Context, entry entryName, id, versionID format.FileID, afterPin func(format.FileID, uint64) error) (err error) {
 	client := t.volume.Client
 	sessionID, err := client.GetSessionID(ctx)
 	if err != nil {
@@ -81,6 +138,9 @@ func (t *Tree) attemptTrashVersion(ctx context.Context, entry entryName, id, ver
 	}()
 	keyEpoch := t.volume.Keys().Epoch()
 	contents, err := t.contents.CreateTrashVersion(ctx, id, versionID)
+	if err == nil {
+		err = afterPin(versionID, contents.Generation)
+	}
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ type treeState struct {
 	// creationDirectories is by path. See creation_directory.go.
 	creationDirectories *lru.Cache[string, *CreationDirectory]
 	quotaCheck          atomic.Pointer[quotaCheck]
+	// spareVersions is by the file that they are versions of.
+	spareVersions *lru.Cache[format.FileID, spareVersion]
 }
 
 // NewTree returns the Tree of volume. contents, locks and leases must be those of the same volume.
@@ -65,6 +67,7 @@ func NewTree(volume *session.Volume, contents *content.Store, locks *lock.Manage
 		missCounts:     session.NewCache[format.FileID, uint64](maxRecentHints),
 		nameEpochs:     session.NewCache[epochDirectory, []uint32](maxDirectoryHints),
 		retiredHashes:  session.NewCache[epochName, []byte](maxDirectoryHints),
+		spareVersions:  session.NewCache[format.FileID, spareVersion](maxRecentHints),
 
 		creationDirectories: session.NewCache[string, *CreationDirectory](maxRecentHints),
 	}

@@ -73,12 +73,13 @@ func (v *Volume) writeFile(ctx context.Context, path string, data []byte, permis
 			_, err = v.put(ctx, request, target, bytes.NewReader(data))
 		} else if err = cmp.Or(checkRegular(target.info.Mode), target.info.CheckContents()); err == nil {
 			upload.Close()
-			var checks Checks
-			if isOverwrite {
-				checks.TrashVersion, err = v.tree.AddTrashVersion(ctx, target.parent, target.getStoredName(), target.info.ID)
+			commit := func(versionID *format.FileID) error {
+				return clearSetIDOnWrite(ctx, v.requireName(path).Require(Checks{TrashVersion: versionID}), target.info).Commit(ctx, target.info.ID, replacement)
 			}
-			if err == nil {
-				err = clearSetIDOnWrite(ctx, v.requireName(path).Require(checks), target.info).Commit(ctx, target.info.ID, replacement)
+			if isOverwrite {
+				err = v.tree.OverwriteInPlace(ctx, target.parent, target.getStoredName(), target.info.ID, commit)
+			} else {
+				err = commit(nil)
 			}
 		}
 		if !errors.Is(err, errcode.Exists) && !errors.Is(err, errcode.FileDeleted) {

@@ -84,15 +84,17 @@ func (v *Volume) ListTrash(ctx context.Context) (_ []TrashEntry, err error) {
 	return entries, ctx.Err()
 }
 
-// AddTrashVersion is namespace.Tree.AddTrashVersion before a WriteFileIfUnchanged with expected. It ignores all but regular files.
-func (v *Volume) AddTrashVersion(ctx context.Context, path string, expected fs.FileInfo) (err error) {
-	defer wrapPathError(ctx, "keep the old contents of", path, &err)
+// OverwriteInPlace is namespace.Tree.OverwriteInPlace for an overwrite by WriteFileIfUnchanged with expected. It keeps only regular files.
+func (v *Volume) OverwriteInPlace(ctx context.Context, path string, expected fs.FileInfo, overwrite func() error) (err error) {
+	defer wrapPathError(ctx, "save", path, &err)
+	if !expected.Mode().IsRegular() {
+		return overwrite()
+	}
 	target, err := v.resolveExisting(ctx, path, followSymlink)
-	if err != nil || !expected.Mode().IsRegular() {
+	if err != nil {
 		return err
 	}
-	_, err = v.tree.AddTrashVersion(ctx, target.parent, target.getStoredName(), expected.(*fileInfo).info.ID)
-	return err
+	return v.tree.OverwriteInPlace(ctx, target.parent, target.getStoredName(), expected.(*fileInfo).info.ID, func(*format.FileID) error { return overwrite() })
 }
 
 // wrapTrashError keeps the message of a NotFound or Exists, which names an ID or path that the caller may not know.

@@ -38,6 +38,11 @@ func (f trashFixture) saveInPlace(filePath, contents string) {
 	require.NoError(f.t, f.OverwriteFile(f.t.Context(), filePath, []byte(contents)))
 }
 
+// addTrashVersion adds one of /brief, without a save.
+func addTrashVersion(t *testing.T, volume *vfs.Volume, expected os.FileInfo) error {
+	return volume.OverwriteInPlace(t.Context(), "/brief", expected, func() error { return nil })
+}
+
 func (f trashFixture) setQuota(limitBlocks uint64) {
 	_, err := session.CallCluster(f.t.Context(), f.client.Client, wire.SetQuota, &wire.Quota{Volume: uint64(f.openSessionVolume().ID), LimitBlocks: limitBlocks})
 	require.NoError(f.t, err)
@@ -138,7 +143,7 @@ func TestTrashVersionOfReplacedFileIsRefused(t *testing.T) {
 		original := requireStat(t, f.Volume, "/brief")
 		require.NoError(t, f.Rename(t.Context(), "/brief", "/moved"))
 		f.putFile("/brief", "another file")
-		require.ErrorIs(t, f.AddTrashVersion(t.Context(), "/brief", original), content.ErrNameChanged)
+		require.ErrorIs(t, addTrashVersion(t, f.Volume, original), content.ErrNameChanged)
 		require.Empty(t, f.listEntries())
 		require.NoError(t, f.WriteFile(t.Context(), "/moved", nil, 0))
 		require.EqualValues(t, 2, f.countReferencedBlocks(), "the pin has ended")
@@ -159,7 +164,7 @@ func TestTrashVersionOfCrashedClientEnds(t *testing.T) {
 			f.cluster.Net.Isolate("saver")
 			time.Sleep(time.Minute) // The request arrives after the session has ended.
 		}))
-		require.Error(t, saver.AddTrashVersion(t.Context(), "/brief", requireStat(t, saver, "/brief")))
+		require.Error(t, addTrashVersion(t, saver, requireStat(t, saver, "/brief")))
 		require.NoError(t, f.WriteFile(t.Context(), "/brief", nil, 0))
 		require.EqualValues(t, 1, f.countReferencedBlocks())
 		require.Empty(t, f.listEntries())
@@ -236,7 +241,7 @@ func TestTrashVersionNeedsNoStorageServer(t *testing.T) {
 			f.cluster.Net.Pause(node.Name)
 			defer f.cluster.Net.Resume(node.Name)
 		}
-		require.NoError(t, f.AddTrashVersion(t.Context(), "/brief", original))
+		require.NoError(t, addTrashVersion(t, f.Volume, original))
 		require.Less(t, time.Since(startTime), time.Second)
 		require.Equal(t, []string{"/brief"}, f.listPaths())
 	})
@@ -311,7 +316,7 @@ func TestTrashVersionThatSpansRekeyHasNoRetiredBlocks(t *testing.T) {
 		resume, expected := sync.OnceFunc(func() { close(resumed) }), requireStat(t, saver, "/brief")
 		defer resume()
 		beforeCreation.Store(new(func() { <-resumed }))
-		result := startCall(func() error { return saver.AddTrashVersion(t.Context(), "/brief", expected) })
+		result := startCall(func() error { return addTrashVersion(t, saver, expected) })
 		time.Sleep(100 * time.Millisecond)
 		f.rotateKey()
 		_, err := f.tree.Rekey(t.Context(), new(namespace.RekeyProgress))
@@ -349,5 +354,21 @@ func TestPurgeOfVolumeEndsTrashVersions(t *testing.T) {
 		require.NoError(t, f.client.DeleteVolume(t.Context(), simcluster.VolumeName))
 		require.NoError(t, f.client.PurgeVolume(t.Context(), simcluster.VolumeName))
 		require.Zero(t, f.countReferencedBlocks())
+	})
+}
+
+func TestRepeatedRefusalOfSaveKeepsNoPinAndReplacesPurgedVersion(t *testing.T) {
+	runVersionTest(t, simcluster.Options{}, func(t *testing.T, f trashFixture) {
+		f.putFile("/brief", "old")
+		f.setQuota(1)
+		for range 2 {
+			for range 3 {
+				require.ErrorIs(t, f.OverwriteFile(t.Context(), "/brief", make([]byte, format.BlockSize)), errcode.NoSpace)
+			}
+			require.Len(t, f.listEntries(), 1)
+			require.NoError(t, f.EmptyTrash(t.Context()))
+		}
+		require.NoError(t, f.WriteFile(t.Context(), "/brief", []byte("new"), 0))
+		require.EqualValues(t, 1, f.countReferencedBlocks())
 	})
 }

@@ -106,10 +106,7 @@ func (e *exchange) overwriteFile(body []byte, expected fs.FileInfo) error {
 	if len(e.observed) == 0 {
 		return e.volume.OverwriteFile(e.ctx, e.path, body)
 	}
-	if err := e.volume.AddTrashVersion(e.ctx, e.path, expected); err != nil {
-		return err
-	}
-	return e.volume.WriteFileIfUnchanged(e.ctx, e.path, body, expected)
+	return e.volume.OverwriteInPlace(e.ctx, e.path, expected, func() error { return e.volume.WriteFileIfUnchanged(e.ctx, e.path, body, expected) })
 }
 
 // recreateFile orders the request after the removal or rename of its file during the upload.

@@ -13,6 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
+	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/metaclient"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -85,5 +88,28 @@ func TestLockHolderSavesAgainAfterLostConnection(t *testing.T) {
 		cancel()
 		<-ended
 		holder.requireStatus(http.StatusNoContent, "PUT", "/brief", "next", "If", token)
+	})
+}
+
+func TestRefusedSavesLeaveOneVersion(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, cluster *simcluster.Cluster, _, s *testServer) {
+		admin := cluster.Dial("admin", nil)
+		volume, err := admin.FetchVolume(t.Context(), simcluster.VolumeName)
+		require.NoError(t, err)
+		_, err = metaclient.Call(t.Context(), admin.Meta(), format.ClusterGroup, wire.SetQuota, &wire.Quota{Volume: volume.Id, LimitBlocks: 10})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second) // The shards learn the limit.
+		s.requireStatus(http.StatusCreated, "PUT", "/brief", "first")
+		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "second", "If-Match", s.getTag("/brief"))
+		for _, tag := range []string{s.getTag("/brief"), "*", s.getTag("/brief"), "*"} {
+			s.requireStatus(http.StatusInsufficientStorage, "PUT", "/brief", strings.Repeat("x", 10*format.BlockSize), "If-Match", tag)
+		}
+		entries, err := s.volume.ListTrash(t.Context())
+		require.NoError(t, err)
+		require.Len(t, entries, 2)
+
+		s.requireStatus(http.StatusNoContent, "PUT", "/brief", "third", "If-Match", s.getTag("/brief"))
+		require.NoError(t, s.volume.PurgeTrash(t.Context(), entries[0].ID)) // The version of the refused saves expires first.
+		s.requireRestorable("/brief", "second", "first")
 	})
 }
