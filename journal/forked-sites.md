@@ -36,7 +36,16 @@ It does not repair: after dr7 the damaged site can be the primary. It compares n
 | `switch`, and its time without service | 0.8 s, 0.44 s | 3.8 s, 2.4 s |
 | A failback by `switch`, and its time without service | 2.4 s, 0.48 s | 6.0 s, 2.4 s |
 
-1.9 s of each is the [wait for read leases](bugs/dr13-read-lease-outlasts-switch.md). The lag, 10,000 volumes and large volumes were not measured.
+1.9 s of each is the [wait for read leases](bugs/dr13-read-lease-outlasts-switch.md). Large volumes were not measured.
+
+A model later measured 10,000 volumes of one file, on 3 cores and tmpfs of a machine with a load of 39 to 132, in two runs each. The later builds precede the [comparison of snapshots and members](bugs/switch1-snapshots-and-members-not-compared.md).
+
+| | 1509c7b3 | 49c4e970 and 3bba9521 |
+| --- | --- | --- |
+| Median lag when idle | 0.6 s | 0.6 s |
+| Median lag with 4 busy volumes | 7.6 to 8.0 s | 8.2 to 8.6 s |
+| `switch` | 2.3 and 1.9 s | 25.0 and 20.2 s |
+| Of that, without service | 1.1 s | 3.2 and 2.8 s |
 
 ## Random histories
 

@@ -25,3 +25,6 @@ A gate refused a request from a cached role that was too low, although a group c
 Let A and B administer a volume, and let the primary be lost in one of two histories. In the first, A has just revoked B, and the mirror has not copied it. In the second, nothing has changed, and A's device was lost with the site. The standby's
 disks and B's device are equal in both, and A sends nothing before B confirms. So a rule either admits B in both, or keeps the volume closed in both until A or the recovery identity appears. Waiting for every administrator would make each
 promotion depend on all of them, including the offline recovery identity's holder, for every volume. Only a mirror that copies a revocation before it is acknowledged tells the two apart, and then no revocation succeeds while the standby is down.
+
+**Attempt.** A build let only the device that created the volume end its review. The open test then passed, but the revoked administrator still listed the volume and revoked that device, because administrators
+must be admitted to repeat their revocations. `TestVolumeAdministratorRevokesBeforeMembersAreAdmitted` failed: an honest second administrator could no longer open the volume. It was dropped.

@@ -12,4 +12,8 @@ Raft and every other call between metadata servers also identify the caller by n
 **Test.** `TestServerOfSameNameInOtherSiteCannotForwardCall` is expected to fail.
 
 **No fix exists without a new record or new keys.** A listener sees only the caller's certificate, and those of the two servers differ only in their keys and dates, which the cluster has never stored. The cluster ID that a caller announces is not secret.
-Asking the recorded address for its key would supply that record, but would refuse an honest peer behind a one-way link, which Raft and the tunnels must survive. No attempt was run. The rest of twin2 is fixed, so such a pair still fences.
+Asking the recorded address for its key would supply that record, but would refuse an honest peer behind a one-way link, which Raft and the tunnels must survive. The rest of twin2 is fixed, so such a pair still fences.
+
+**Attempt.** A build compared the source address of a proxy's connection with the host that the topology records for its name. Both tests of forwarding passed with it, in the simulation, where each host has one address.
+It was dropped, because the source need not be that host. On Linux, a connection to 127.0.0.3 came from 127.0.0.1, and servers dial from no fixed address, so NAT or a second interface would refuse honest proxies in every cluster.
+It also tells no two sites on one host apart, and leaves Raft's calls as they are.
