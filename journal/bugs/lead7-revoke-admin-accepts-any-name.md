@@ -18,7 +18,9 @@ Requiring a lease instead would stop administrators' reads in every outage of th
 
 Administrators now need the lease too, so such a server stops serving them after 5 s, as it does members (`TestCutOffServerRefusesRevokedAdministrator`).
 The rescue commands have no fix: they exist for a server without a quorum, which cannot tell an outage from a partition behind which a revocation was committed.
-Requiring the revocations of a majority of the storage servers would make the test pass, and fix nothing: the caller's own `--lost-storage` exempts those that do not answer, as it must after their loss.
+
+**The attempt.** The server required the revocations of a majority of the storage servers. The test's request was then refused with "0 of 3 storage servers answer". The same revoked caller repeated it with those three in `--lost-storage`, and was accepted.
+That option must exempt them, or no cluster could recover after their loss. The check would also have stopped `resume`, and a rejoin that recovers no group, while the storage servers are down. It was dropped.
 `TestCutOffServerRefusesForceRejoinOfRevokedAdministrator` is expected to fail.
 
 As a proof: in one history, the majority is destroyed and an administrator runs `force-rejoin --lost` at the survivor. In the other, the majority is cut off, revokes that administrator, and the same request arrives. The survivor's disk and all

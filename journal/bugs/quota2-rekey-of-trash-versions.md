@@ -8,6 +8,8 @@ The contents of such a copy are now trashed from their creation on, which only a
 **rekey1.** A rekey could run between a version's pin and the creation of its inode, and miss it. The client now starts again if a key epoch has started since the pin, as for any new file.
 
 **Remaining.** That needs the rotation within the same pause. A rekey for an earlier rotation can still miss the version, if all of it runs between those two requests. A second rekey reseals it.
+`TestRekeyForEarlierRotationCoversConcurrentTrashVersion` is expected to fail. No check by the saver closes that, because it can crash before the check. A counter in the volume's shard would: each pass of a rekey raises it before it lists the trash,
+and a version's creation requires the value from before its pin. That is a new replicated command, and was not built.
 
 **The previous release's rekey** takes a version for a file, fails to authenticate it, and exits with 7. On real processes, with versions of 0 bytes to 5 MB, the trash's list was then unchanged, `fsck` was clean,
 and every entry restored intact, both before and after a rekey by this release. The changelog has the step.
