@@ -195,7 +195,7 @@ A backup of people enrols the names that are unused, and disables the devices th
 		}),
 	}
 	addConfirmationFlag(command)
-	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE's volume has stored; the cluster then refuses that volume for good")
+	command.Flags().BoolVar(&abandons, "abandon", false, "delete what an unfinished restore of FILE's volume has stored, so that any backup of it can be restored")
 	return command
 }
 

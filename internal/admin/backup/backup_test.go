@@ -334,7 +334,6 @@ func TestAbandonFreesTheSpace(t *testing.T) {
 		require.NoError(t, operator.Close())
 		time.Sleep(time.Minute)
 		require.Zero(t, f.getStatus(f.target).StoredBytes)
-		_, err = backup.Restore(f.ctx, dialWithoutKeys(f.target, "again"), bytes.NewReader(stream))
-		require.ErrorContains(t, err, "was deleted")
+		f.requireEqualTrees(f.restore(stream))
 	})
 }

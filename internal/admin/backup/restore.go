@@ -60,7 +60,7 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 		return Summary{}, err
 	}
 	r := &importer{client: c, id: stream.header.Id}
-	reply, err := call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: r.id, Begin: stream.header.VolumeName})
+	reply, err := r.beginRestore(ctx, stream.header.VolumeName)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -69,9 +69,12 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 		summary.WasRestored = true
 		return summary, err
 	}
-	if format.IsRecoveryBetween(0, firstSession) {
+	switch {
+	case format.IsRecoveryBetween(0, firstSession):
 		r.uncertainCount = math.MaxInt // The recovery may have lost any window of an earlier attempt, and its beginning.
-	} else if reply.Resumed {
+	case r.id.Generation != 0:
+		r.uncertainCount = math.MaxInt // Storage servers may still have any window of the abandoned restore.
+	case reply.Resumed:
 		r.uncertainCount = concurrency
 	}
 
@@ -89,13 +92,57 @@ func Restore(ctx context.Context, c *client.Client, input io.Reader) (Summary, e
 	return summary, err
 }
 
+// beginRestore first finishes the deletion of an abandoned restore of the volume.
+func (r *importer) beginRestore(ctx context.Context, name string) (*wire.RestoreResponse, error) {
+	for {
+		request := &wire.RestoreRequest{Id: r.id, Begin: name, KeepsId: r.client.HasCachedMetaFeatureLevel(format.FeatureLevel4)}
+		reply, err := call(ctx, r.client, format.ClusterGroup, wire.RestoreVolume, request)
+		if reply.GetClearId() == nil {
+			return reply, err
+		}
+		if err := clearShards(ctx, r.client, reply.ClearId); err != nil {
+			return nil, err
+		}
+		r.id.Generation = reply.ClearId.Generation
+	}
+}
+
 // Abandon deletes what an unfinished restore of a backup's volume has stored, from whichever backup. It reads only the header.
+// Once every server has feature level 4, any backup of the volume can then be restored.
 func Abandon(ctx context.Context, c *client.Client, input io.Reader) error {
 	stream, err := newStreamReader(input)
-	if err == nil {
-		_, err = call(ctx, c, format.ClusterGroup, wire.RestoreVolume, &wire.RestoreRequest{Id: stream.header.Id, Abandon: true})
+	if err != nil {
+		return err
 	}
-	return err
+	cluster, err := c.RefreshCluster(ctx)
+	if err != nil {
+		return err
+	}
+	// An earlier storage server would ignore wire.AccessChange.RepeatsWriteIds.
+	request := &wire.RestoreRequest{Id: stream.header.Id, Abandon: true, KeepsId: cluster.GetPlacement().GetFeatureLevel() >= format.FeatureLevel4}
+	reply, err := call(ctx, c, format.ClusterGroup, wire.RestoreVolume, request)
+	if reply.GetClearId() == nil {
+		return err
+	}
+	return clearShards(ctx, c, reply.ClearId)
+}
+
+func clearShards(ctx context.Context, c *client.Client, id *wire.RestoreID) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(concurrency)
+	for index := range c.Meta().GetCachedCluster().CountShards() {
+		tasks.Go(func() (err error) {
+			backoff := retry.Backoff{Initial: 10 * time.Millisecond, Max: time.Second}
+			for progress := (*wire.ClearRestoreResponse)(nil); err == nil && !progress.GetIsDone(); {
+				progress, err = call(ctx, c, index+1, wire.ClearRestore, &wire.ClearRestoreRequest{Id: id, Shard: index + 1, Progress: progress})
+				if err == nil && progress.SizeVT() == 0 && !backoff.Wait(ctx) {
+					err = ctx.Err()
+				}
+			}
+			return err
+		})
+	}
+	return tasks.Wait()
 }
 
 func (r *importer) restoreRecord(ctx context.Context, tasks *errgroup.Group, record *wire.BackupRecord) (err error) {

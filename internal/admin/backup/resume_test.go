@@ -14,7 +14,6 @@ import (
 	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 func TestBackupResumesWithOtherGenerations(t *testing.T) {
@@ -52,8 +51,7 @@ func TestAnotherBackupResumesOrAbandonsRestore(t *testing.T) {
 			require.ErrorContains(t, err, "another backup")
 			if abandons {
 				require.NoError(t, backup.Abandon(f.ctx, operator, bytes.NewReader(f.writeBackup())))
-				_, err = backup.Restore(f.ctx, operator, bytes.NewReader(f.writeBackup()))
-				knownbug.ExpectFailure(t, "rst5-temporary", func(t require.TestingT) { require.NoError(t, err) })
+				f.requireEqualTrees(f.restore(f.writeBackup()))
 			} else {
 				f.requireEqualTrees(f.restore(f.writeSnapshot("monday", "")))
 			}

@@ -746,7 +746,9 @@ type RestoreID struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume uint64                 `protobuf:"fixed64,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// Random.
-	Backup        uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	// From feature level 4 on: it rises whenever a restore of the volume is abandoned, and is 0 before that.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,12 +797,21 @@ func (x *RestoreID) GetBackup() uint64 {
 	return 0
 }
 
+func (x *RestoreID) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type RestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An earlier attempt has begun this restore.
 	Resumed bool `protobuf:"varint,1,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// An earlier attempt has finished it, and the volume's members are not yet confirmed.
-	Finished      bool `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
+	// For keeps_id: the client sends ClearRestoreRequests with this ID to every shard. It then repeats a begin with this generation.
+	ClearId       *RestoreID `protobuf:"bytes,3,opt,name=clear_id,json=clearId,proto3" json:"clear_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +860,138 @@ func (x *RestoreResponse) GetFinished() bool {
 	return false
 }
 
+func (x *RestoreResponse) GetClearId() *RestoreID {
+	if x != nil {
+		return x.ClearId
+	}
+	return nil
+}
+
+// ClearRestoreRequest is a step in deleting what earlier generations of a restore have stored in a shard, and its command.
+// The shard accepts the requests of a generation above 0 only between its last step and the first one of the next generation.
+// It needs feature level 4.
+type ClearRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *RestoreID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The response to the previous step, if any.
+	Progress      *ClearRestoreResponse `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearRestoreRequest) Reset() {
+	*x = ClearRestoreRequest{}
+	mi := &file_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearRestoreRequest) ProtoMessage() {}
+
+func (x *ClearRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearRestoreRequest.ProtoReflect.Descriptor instead.
+func (*ClearRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClearRestoreRequest) GetId() *RestoreID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ClearRestoreRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ClearRestoreRequest) GetProgress() *ClearRestoreResponse {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type ClearRestoreResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	IsDone bool                   `protobuf:"varint,1,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	// Both are empty at the end of a pass. The sweep may then have deleted files left.
+	LastFile      []byte `protobuf:"bytes,2,opt,name=last_file,json=lastFile,proto3" json:"last_file,omitempty"`
+	TreeCursor    []byte `protobuf:"bytes,3,opt,name=tree_cursor,json=treeCursor,proto3" json:"tree_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearRestoreResponse) Reset() {
+	*x = ClearRestoreResponse{}
+	mi := &file_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearRestoreResponse) ProtoMessage() {}
+
+func (x *ClearRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearRestoreResponse.ProtoReflect.Descriptor instead.
+func (*ClearRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClearRestoreResponse) GetIsDone() bool {
+	if x != nil {
+		return x.IsDone
+	}
+	return false
+}
+
+func (x *ClearRestoreResponse) GetLastFile() []byte {
+	if x != nil {
+		return x.LastFile
+	}
+	return nil
+}
+
+func (x *ClearRestoreResponse) GetTreeCursor() []byte {
+	if x != nil {
+		return x.TreeCursor
+	}
+	return nil
+}
+
 // RestoreWindowRequest maps blocks under their original write IDs, and gives a new file its original
 // state. It skips the extents that are mapped already.
 type RestoreWindowRequest struct {
@@ -865,7 +1008,7 @@ type RestoreWindowRequest struct {
 
 func (x *RestoreWindowRequest) Reset() {
 	*x = RestoreWindowRequest{}
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1020,7 @@ func (x *RestoreWindowRequest) String() string {
 func (*RestoreWindowRequest) ProtoMessage() {}
 
 func (x *RestoreWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[11]
+	mi := &file_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1033,7 @@ func (x *RestoreWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWindowRequest.ProtoReflect.Descriptor instead.
 func (*RestoreWindowRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{11}
+	return file_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreWindowRequest) GetId() *RestoreID {
@@ -933,7 +1076,7 @@ type RestoreEntriesRequest struct {
 
 func (x *RestoreEntriesRequest) Reset() {
 	*x = RestoreEntriesRequest{}
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1088,7 @@ func (x *RestoreEntriesRequest) String() string {
 func (*RestoreEntriesRequest) ProtoMessage() {}
 
 func (x *RestoreEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[12]
+	mi := &file_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1101,7 @@ func (x *RestoreEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntriesRequest.ProtoReflect.Descriptor instead.
 func (*RestoreEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{12}
+	return file_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreEntriesRequest) GetId() *RestoreID {
@@ -988,7 +1131,7 @@ type KeyringPage struct {
 
 func (x *KeyringPage) Reset() {
 	*x = KeyringPage{}
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1143,7 @@ func (x *KeyringPage) String() string {
 func (*KeyringPage) ProtoMessage() {}
 
 func (x *KeyringPage) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[13]
+	mi := &file_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1156,7 @@ func (x *KeyringPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyringPage.ProtoReflect.Descriptor instead.
 func (*KeyringPage) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{13}
+	return file_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyringPage) GetFirstEpoch() uint32 {
@@ -1039,7 +1182,7 @@ type RestoreRequest struct {
 	Stage *KeyringPage `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Makes the volume visible and ends the restore.
 	Publish *BackupTrailer `protobuf:"bytes,4,opt,name=publish,proto3" json:"publish,omitempty"`
-	// Deletes what was restored. Like the ID of any deleted volume, the ID cannot be used again.
+	// Deletes what was restored. Without keeps_id, the ID cannot be used again, like that of any deleted volume.
 	Abandon bool `protobuf:"varint,5,opt,name=abandon,proto3" json:"abandon,omitempty"`
 	// Set by the server, for the audit log.
 	Caller string `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -1055,13 +1198,15 @@ type RestoreRequest struct {
 	HandlesPrivateEpoch bool `protobuf:"varint,92,opt,name=handles_private_epoch,json=handlesPrivateEpoch,proto3" json:"handles_private_epoch,omitempty"`
 	// Set by the server with publish, from feature level 4 on: the volume gets the schedule for new volumes.
 	InheritsSchedule bool `protobuf:"varint,170,opt,name=inherits_schedule,json=inheritsSchedule,proto3" json:"inherits_schedule,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With begin or abandon: the client follows RestoreResponse.clear_id. The server resets it below feature level 4.
+	KeepsId       bool `protobuf:"varint,171,opt,name=keeps_id,json=keepsId,proto3" json:"keeps_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1218,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[14]
+	mi := &file_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1231,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{14}
+	return file_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreRequest) GetId() *RestoreID {
@@ -1173,6 +1318,13 @@ func (x *RestoreRequest) GetInheritsSchedule() bool {
 	return false
 }
 
+func (x *RestoreRequest) GetKeepsId() bool {
+	if x != nil {
+		return x.KeepsId
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1228,13 +1380,26 @@ const file_backup_proto_rawDesc = "" +
 	"\x17ExportDirectoryResponse\x120\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x12.blindfs.InodeViewR\tdirectory\x120\n" +
 	"\aentries\x18\x02 \x03(\v2\x16.blindfs.ExportedEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\";\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\"[\n" +
 	"\tRestoreID\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\x06R\x06volume\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\x06R\x06backup\"G\n" +
+	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"v\n" +
 	"\x0fRestoreResponse\x12\x18\n" +
 	"\aresumed\x18\x01 \x01(\bR\aresumed\x12\x1a\n" +
-	"\bfinished\x18\x02 \x01(\bR\bfinished\"\xc0\x01\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\x12-\n" +
+	"\bclear_id\x18\x03 \x01(\v2\x12.blindfs.RestoreIDR\aclearId\"\x8a\x01\n" +
+	"\x13ClearRestoreRequest\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x129\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1d.blindfs.ClearRestoreResponseR\bprogress\"m\n" +
+	"\x14ClearRestoreResponse\x12\x17\n" +
+	"\ais_done\x18\x01 \x01(\bR\x06isDone\x12\x1b\n" +
+	"\tlast_file\x18\x02 \x01(\fR\blastFile\x12\x1f\n" +
+	"\vtree_cursor\x18\x03 \x01(\fR\n" +
+	"treeCursor\"\xc0\x01\n" +
 	"\x14RestoreWindowRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x122\n" +
 	"\toperation\x18\x02 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12-\n" +
@@ -1246,7 +1411,7 @@ const file_backup_proto_rawDesc = "" +
 	"\vKeyringPage\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\rR\n" +
 	"firstEpoch\x12'\n" +
-	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xc3\x03\n" +
+	"\x06volume\x18\x02 \x01(\v2\x0f.blindfs.VolumeR\x06volume\"\xdf\x03\n" +
 	"\x0eRestoreRequest\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.blindfs.RestoreIDR\x02id\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\tR\x05begin\x12*\n" +
@@ -1260,7 +1425,8 @@ const file_backup_proto_rawDesc = "" +
 	"retire_key\x18Z \x01(\bR\tretireKey\x12#\n" +
 	"\rfirst_session\x18[ \x01(\x04R\ffirstSession\x122\n" +
 	"\x15handles_private_epoch\x18\\ \x01(\bR\x13handlesPrivateEpoch\x12,\n" +
-	"\x11inherits_schedule\x18\xaa\x01 \x01(\bR\x10inheritsScheduleB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
+	"\x11inherits_schedule\x18\xaa\x01 \x01(\bR\x10inheritsSchedule\x12\x1a\n" +
+	"\bkeeps_id\x18\xab\x01 \x01(\bR\akeepsIdB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1274,7 +1440,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_backup_proto_goTypes = []any{
 	(*BackupRecord)(nil),            // 0: blindfs.BackupRecord
 	(*BackupHeader)(nil),            // 1: blindfs.BackupHeader
@@ -1287,56 +1453,61 @@ var file_backup_proto_goTypes = []any{
 	(*ExportDirectoryResponse)(nil), // 8: blindfs.ExportDirectoryResponse
 	(*RestoreID)(nil),               // 9: blindfs.RestoreID
 	(*RestoreResponse)(nil),         // 10: blindfs.RestoreResponse
-	(*RestoreWindowRequest)(nil),    // 11: blindfs.RestoreWindowRequest
-	(*RestoreEntriesRequest)(nil),   // 12: blindfs.RestoreEntriesRequest
-	(*KeyringPage)(nil),             // 13: blindfs.KeyringPage
-	(*RestoreRequest)(nil),          // 14: blindfs.RestoreRequest
-	(*InodeView)(nil),               // 15: blindfs.InodeView
-	(*ChangedKey)(nil),              // 16: blindfs.ChangedKey
-	(*PeoplePage)(nil),              // 17: blindfs.PeoplePage
-	(*SnapshotInfo)(nil),            // 18: blindfs.SnapshotInfo
-	(*FileState)(nil),               // 19: blindfs.FileState
-	(*Extent)(nil),                  // 20: blindfs.Extent
-	(*Volume)(nil),                  // 21: blindfs.Volume
-	(*EntryKey)(nil),                // 22: blindfs.EntryKey
-	(*OperationID)(nil),             // 23: blindfs.OperationID
+	(*ClearRestoreRequest)(nil),     // 11: blindfs.ClearRestoreRequest
+	(*ClearRestoreResponse)(nil),    // 12: blindfs.ClearRestoreResponse
+	(*RestoreWindowRequest)(nil),    // 13: blindfs.RestoreWindowRequest
+	(*RestoreEntriesRequest)(nil),   // 14: blindfs.RestoreEntriesRequest
+	(*KeyringPage)(nil),             // 15: blindfs.KeyringPage
+	(*RestoreRequest)(nil),          // 16: blindfs.RestoreRequest
+	(*InodeView)(nil),               // 17: blindfs.InodeView
+	(*ChangedKey)(nil),              // 18: blindfs.ChangedKey
+	(*PeoplePage)(nil),              // 19: blindfs.PeoplePage
+	(*SnapshotInfo)(nil),            // 20: blindfs.SnapshotInfo
+	(*FileState)(nil),               // 21: blindfs.FileState
+	(*Extent)(nil),                  // 22: blindfs.Extent
+	(*Volume)(nil),                  // 23: blindfs.Volume
+	(*EntryKey)(nil),                // 24: blindfs.EntryKey
+	(*OperationID)(nil),             // 25: blindfs.OperationID
 }
 var file_backup_proto_depIdxs = []int32{
 	1,  // 0: blindfs.BackupRecord.header:type_name -> blindfs.BackupHeader
 	2,  // 1: blindfs.BackupRecord.window:type_name -> blindfs.BackupWindow
 	3,  // 2: blindfs.BackupRecord.unchanged:type_name -> blindfs.UnchangedWindows
-	15, // 3: blindfs.BackupRecord.changed_inode:type_name -> blindfs.InodeView
-	16, // 4: blindfs.BackupRecord.changed_entry:type_name -> blindfs.ChangedKey
+	17, // 3: blindfs.BackupRecord.changed_inode:type_name -> blindfs.InodeView
+	18, // 4: blindfs.BackupRecord.changed_entry:type_name -> blindfs.ChangedKey
 	6,  // 5: blindfs.BackupRecord.entries:type_name -> blindfs.ExportedEntries
-	13, // 6: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
+	15, // 6: blindfs.BackupRecord.keyring:type_name -> blindfs.KeyringPage
 	4,  // 7: blindfs.BackupRecord.trailer:type_name -> blindfs.BackupTrailer
-	17, // 8: blindfs.BackupRecord.people:type_name -> blindfs.PeoplePage
+	19, // 8: blindfs.BackupRecord.people:type_name -> blindfs.PeoplePage
 	9,  // 9: blindfs.BackupHeader.id:type_name -> blindfs.RestoreID
-	18, // 10: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
-	18, // 11: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
-	19, // 12: blindfs.BackupWindow.state:type_name -> blindfs.FileState
-	20, // 13: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
-	19, // 14: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
-	21, // 15: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
-	22, // 16: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
-	15, // 17: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
+	20, // 10: blindfs.BackupHeader.snapshot:type_name -> blindfs.SnapshotInfo
+	20, // 11: blindfs.BackupHeader.base:type_name -> blindfs.SnapshotInfo
+	21, // 12: blindfs.BackupWindow.state:type_name -> blindfs.FileState
+	22, // 13: blindfs.BackupWindow.extents:type_name -> blindfs.Extent
+	21, // 14: blindfs.UnchangedWindows.state:type_name -> blindfs.FileState
+	23, // 15: blindfs.BackupTrailer.volume:type_name -> blindfs.Volume
+	24, // 16: blindfs.ExportedEntry.key:type_name -> blindfs.EntryKey
+	17, // 17: blindfs.ExportedEntry.view:type_name -> blindfs.InodeView
 	5,  // 18: blindfs.ExportedEntries.entries:type_name -> blindfs.ExportedEntry
-	15, // 19: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
+	17, // 19: blindfs.ExportDirectoryResponse.directory:type_name -> blindfs.InodeView
 	5,  // 20: blindfs.ExportDirectoryResponse.entries:type_name -> blindfs.ExportedEntry
-	9,  // 21: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
-	23, // 22: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
-	2,  // 23: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
-	9,  // 24: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
-	5,  // 25: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
-	21, // 26: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
-	9,  // 27: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
-	13, // 28: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
-	4,  // 29: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 21: blindfs.RestoreResponse.clear_id:type_name -> blindfs.RestoreID
+	9,  // 22: blindfs.ClearRestoreRequest.id:type_name -> blindfs.RestoreID
+	12, // 23: blindfs.ClearRestoreRequest.progress:type_name -> blindfs.ClearRestoreResponse
+	9,  // 24: blindfs.RestoreWindowRequest.id:type_name -> blindfs.RestoreID
+	25, // 25: blindfs.RestoreWindowRequest.operation:type_name -> blindfs.OperationID
+	2,  // 26: blindfs.RestoreWindowRequest.window:type_name -> blindfs.BackupWindow
+	9,  // 27: blindfs.RestoreEntriesRequest.id:type_name -> blindfs.RestoreID
+	5,  // 28: blindfs.RestoreEntriesRequest.entries:type_name -> blindfs.ExportedEntry
+	23, // 29: blindfs.KeyringPage.volume:type_name -> blindfs.Volume
+	9,  // 30: blindfs.RestoreRequest.id:type_name -> blindfs.RestoreID
+	15, // 31: blindfs.RestoreRequest.stage:type_name -> blindfs.KeyringPage
+	4,  // 32: blindfs.RestoreRequest.publish:type_name -> blindfs.BackupTrailer
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -1367,7 +1538,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1187,9 +1187,11 @@ type AccessChange struct {
 	// From feature level 3 on, instead of key_epoch: the volume accepts no more ciphertext of this epoch, but it is still the newest.
 	ExposedKeyEpoch uint32 `protobuf:"varint,71,opt,name=exposed_key_epoch,json=exposedKeyEpoch,proto3" json:"exposed_key_epoch,omitempty"`
 	// From feature level 3 on, without a volume: the certificate names whose role may have changed in any volume.
-	Devices       []string `protobuf:"bytes,72,rep,name=devices,proto3" json:"devices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Devices []string `protobuf:"bytes,72,rep,name=devices,proto3" json:"devices,omitempty"`
+	// From feature level 4 on: a restore will store write IDs again, so no earlier deletion in a change feed is final.
+	RepeatsWriteIds bool `protobuf:"varint,73,opt,name=repeats_write_ids,json=repeatsWriteIds,proto3" json:"repeats_write_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AccessChange) Reset() {
@@ -1276,6 +1278,13 @@ func (x *AccessChange) GetDevices() []string {
 		return x.Devices
 	}
 	return nil
+}
+
+func (x *AccessChange) GetRepeatsWriteIds() bool {
+	if x != nil {
+		return x.RepeatsWriteIds
+	}
+	return false
 }
 
 // ReadAccessRequest reads, linearizably, the end of the access log and the facts that decide one
@@ -2050,7 +2059,7 @@ const file_members_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1a\n" +
 	"\bsessions\x18\x03 \x03(\x04R\bsessions\x12\x18\n" +
-	"\avolumes\x18\x04 \x03(\x06R\avolumes\"\xf9\x01\n" +
+	"\avolumes\x18\x04 \x03(\x06R\avolumes\"\xa5\x02\n" +
 	"\fAccessChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\x06R\x06volume\x12\x1b\n" +
@@ -2061,7 +2070,8 @@ const file_members_proto_rawDesc = "" +
 	"principals\x12\x1a\n" +
 	"\brecovery\x18F \x01(\bR\brecovery\x12*\n" +
 	"\x11exposed_key_epoch\x18G \x01(\rR\x0fexposedKeyEpoch\x12\x18\n" +
-	"\adevices\x18H \x03(\tR\adevices\"\x88\x01\n" +
+	"\adevices\x18H \x03(\tR\adevices\x12*\n" +
+	"\x11repeats_write_ids\x18I \x01(\bR\x0frepeatsWriteIds\"\x88\x01\n" +
 	"\x11ReadAccessRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +

@@ -65,7 +65,7 @@ type Gate struct {
 	// siteRole is the wire.Site_Role of the newest current answer.
 	siteRole atomic.Int32
 	// promotionTime is when siteRole became PRIMARY, or the zero time if it has had no other value. It is nil otherwise,
-	// and before the first answer.
+	// and before the first answer. A wire.AccessChange with RepeatsWriteIds counts as a promotion.
 	promotionTime atomic.Pointer[time.Time]
 
 	roles                 sync.Map // membership -> wire.Role
@@ -415,6 +415,9 @@ func (g *Gate) clearFacts() {
 func (g *Gate) applyChange(change *wire.AccessChange) {
 	if change.Deleted || change.Recovery {
 		g.clearFacts() // The entry does not list the members, of which there can be many.
+	}
+	if now := time.Now(); change.RepeatsWriteIds && g.promotionTime.Load() != nil {
+		g.promotionTime.Store(&now)
 	}
 	g.recordRoleChange(change)
 	g.keyEpochs.Delete(change.Volume)

@@ -20,7 +20,7 @@ func TestEveryChangingMethodIsDeclaredAsMutation(t *testing.T) {
 		// Their effect ends with the session.
 		[]string{"OpenSession", "RenewSession", "CloseSession", "Pin", "Unpin", "UpdateLease", "UpdateHolds", "ReserveInode", "ReserveQuota", "AcquireReadLeases", "RenewReadLeases"},
 		// Their effect is invisible until a later mutation or operation.
-		[]string{"Put", "StageGrants", "RestoreEntries", "RestoreWindow", "ImportRecords", "ImportWindow"},
+		[]string{"Put", "StageGrants", "ClearRestore", "RestoreEntries", "RestoreWindow", "ImportRecords", "ImportWindow"},
 		// They change nothing that a client reads.
 		[]string{"ReportDamage", "RecordBackup", "RenewMemberCertificate"},
 		// The mirror declares the commands that change the role of a site.

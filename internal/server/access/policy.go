@@ -185,6 +185,7 @@ func listRules() []rule {
 		newRule(wire.ExportDirectory, func(r *wire.ExportDirectoryRequest) Requirement { return requireExport(r.Volume) }),
 		newScopeRule(wire.RestoreVolume, ScopeCluster),
 		newScopeRule(wire.RestoreEntries, ScopeCluster),
+		newScopeRule(wire.ClearRestore, ScopeCluster),
 		newRule(wire.RestoreWindow, func(r *wire.RestoreWindowRequest) Requirement {
 			return Requirement{Scope: ScopeCluster}.WithSession(r.Operation.GetSession())
 		}),

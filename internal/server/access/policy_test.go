@@ -153,6 +153,7 @@ func listProbes(volume uint64) []probe {
 		newProbe(wire.ListVolumes, clusterAdministrator, &wire.ListVolumesRequest{DeviceKey: make([]byte, ed25519.PublicKeySize)}),
 		newProbe(wire.ReadAudit, clusterAdministrator, &wire.ReadAuditRequest{}),
 		newProbe(wire.ExportDirectory, clusterAdministrator, &wire.ExportDirectoryRequest{}),
+		newProbe(wire.ClearRestore, clusterAdministrator, &wire.ClearRestoreRequest{}),
 		newProbe(wire.RestoreEntries, clusterAdministrator, &wire.RestoreEntriesRequest{}),
 		newProbe(wire.RestoreVolume, clusterAdministrator, &wire.RestoreRequest{}),
 		newProbe(wire.RestoreWindow, clusterAdministrator, &wire.RestoreWindowRequest{}),

@@ -30,6 +30,7 @@ func (s *Server) registerHandlers() {
 	wire.GetGroupDigest.Handle(s.rpcServer, s.handleGetGroupDigest)
 	wire.ResolveFragments.Handle(s.rpcServer, s.handleResolveFragments)
 	wire.RestoreWindow.Handle(s.rpcServer, s.handleRestoreWindow)
+	wire.ClearRestore.Handle(s.rpcServer, s.handleClearRestore)
 	wire.RestoreEntries.Handle(s.rpcServer, s.handleRestoreEntries)
 	wire.ListChangedKeys.Handle(s.rpcServer, s.handleListChangedKeys)
 	wire.ListChangedVolumes.Handle(s.rpcServer, s.handleListChangedVolumes)

@@ -40,6 +40,7 @@ const (
 	kindFenceCommits commandKind = 0x20 // wire.CommitFence
 
 	kindReserveQuota      commandKind = 0x25 // wire.ReserveQuotaCommand
+	kindClearRestore      commandKind = 0x2f // wire.ClearRestoreRequest
 	kindLimitedCommit     commandKind = 0x30 // wire.LimitedCommitCommand
 	kindRestoreWindow     commandKind = 0x31 // wire.RestoreWindowRequest
 	kindRestoreEntries    commandKind = 0x32 // wire.RestoreEntriesRequest
@@ -144,6 +145,10 @@ func applyCommand(tx kv.Writer, entry consensus.Entry, batch *content.Batch, kin
 		return applyRequest(payload, batch.FenceQuotaShare)
 	case kindRestoreWindow:
 		return applyMessage(payload, batch.RestoreWindow)
+	case kindClearRestore:
+		return applyRequest(payload, func(request *wire.ClearRestoreRequest) (*wire.ClearRestoreResponse, error) {
+			return batch.ClearRestore(request, maxStepFiles, namespace.PurgeVolume)
+		})
 	case kindRestoreEntries:
 		return applyMessage(payload, func(request *wire.RestoreEntriesRequest) error { return namespace.RestoreEntries(tx, entry, request) })
 	case kindImportRecords:

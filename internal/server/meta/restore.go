@@ -54,10 +54,22 @@ func (s *Server) setMinContents(ctx context.Context, request *wire.RestoreEntrie
 	return err
 }
 
+func (s *Server) handleClearRestore(ctx context.Context, _ rpc.Peer, request *wire.ClearRestoreRequest) (*wire.ClearRestoreResponse, error) {
+	target, err := s.parseShard(ctx, request.Shard)
+	if err = cmp.Or(err, s.features.RequireLevel(ctx, format.FeatureLevel4), s.checkRestoring(ctx, request.Id)); err != nil {
+		return nil, err
+	}
+	return proposeCommand[wire.ClearRestoreResponse](ctx, target, kindClearRestore, request)
+}
+
+func (s *Server) checkRestoring(ctx context.Context, id *wire.RestoreID) error {
+	return s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckRestoring(reader, id) })
+}
+
 // proposeRestore proposes a command of a restore that is in progress.
 func (s *Server) proposeRestore(ctx context.Context, id *wire.RestoreID, target *shard, kind commandKind, request rpc.Message) (*wire.Empty, error) {
-	err := s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error { return cluster.CheckRestoring(reader, id) })
-	if err = cmp.Or(err, target.group.CheckSpace()); err == nil {
+	err := cmp.Or(s.checkRestoring(ctx, id), target.group.CheckSpace())
+	if err == nil {
 		_, err = proposeCommand[wire.Empty](ctx, target, kind, request)
 	}
 	if err == nil { // The cluster group must know of a recovery before the publication.

@@ -14,6 +14,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/consensus"
 	"github.com/blindfs/blindfs/internal/server/meta"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -189,5 +191,37 @@ func TestServerFindsPeersAtReusedAddresses(t *testing.T) {
 		cluster.Meta[0].Start()
 		time.Sleep(10 * time.Second)
 		require.True(t, getConsensusStatus(cluster.Meta[0]).CaughtUp)
+	})
+}
+
+// Each of meta5 to meta7 takes the address of a founder, and meta4 keeps the quorum meanwhile.
+func TestIsolatedClientFindsServersAtReusedAddresses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	addressesByName := map[string]string{"meta4": "meta4:1", "meta5": "meta1:1", "meta6": "meta2:1", "meta7": "meta3:1"}
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) {
+		if listOnlyFounders(config); config.AddedMembers != nil {
+			config.AddedMembers = []consensus.Member{{Name: "meta4", Address: "meta4:1"}, {Name: config.Name, Address: addressesByName[config.Name]}}
+		}
+	}}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		o, laptop := newOperator(t, cluster), cluster.Dial("laptop", nil)
+		o.waitForStatus((*wire.ClusterStatus).GetHealthy)
+		cluster.Net.Isolate("laptop")
+		for index := range 4 {
+			added := cluster.AddMeta()
+			callCluster(o, wire.AddMetaServer, &wire.MetaMember{Name: added.Name, Address: addressesByName[added.Name]})
+			if replaced := cluster.Meta[index]; index < 3 {
+				callCluster(o, wire.DrainServer, &wire.DrainServerRequest{Name: replaced.Name})
+				time.Sleep(70 * time.Second) // The operator and the storage servers also learn the addresses.
+				replaced.Crash()
+				callCluster(o, wire.RemoveServer, &wire.RemoveServerRequest{Name: replaced.Name})
+			}
+		}
+		cluster.Net.Heal()
+		time.Sleep(time.Minute)
+		_, err := cluster.Dial("restarted", nil).RefreshCluster(t.Context())
+		require.NoError(t, err)
+		_, err = laptop.RefreshCluster(t.Context())
+		knownbug.ExpectFailure(t, "peer4", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,22 +19,36 @@ import (
 // starts with it, because 0 is not a protobuf tag.
 const kindRestore = 0
 
-// getRestoredBackup returns the backup that a volume ID was reserved for, or 0.
-func getRestoredBackup(reader kv.Reader, volume uint64) uint64 {
-	if value := reader.Get(encodeIDKey(prefixRestore, volume)); value != nil {
-		return binary.BigEndian.Uint64(value)
-	}
-	return 0
+// abandonedBackup is the backup of a restore that any backup of its volume may replace. The IDs that clients derive are odd.
+const abandonedBackup = 2
+
+// getRestore returns the restore that a volume ID was reserved for. Its backup is 0 if there is none.
+func getRestore(reader kv.Reader, volume uint64) *wire.RestoreID {
+	var value [16]byte
+	copy(value[:], reader.Get(encodeIDKey(prefixRestore, volume)))
+	return &wire.RestoreID{Volume: volume, Backup: binary.BigEndian.Uint64(value[:]), Generation: binary.BigEndian.Uint64(value[8:])}
 }
 
-// isRestoring reports whether a volume ID is reserved, and its volume neither published nor abandoned.
+func getRestoredBackup(reader kv.Reader, volume uint64) uint64 {
+	return getRestore(reader, volume).Backup
+}
+
+func storeRestore(tx kv.Writer, id *wire.RestoreID) {
+	value := binary.BigEndian.AppendUint64(nil, id.Backup)
+	if id.Generation != 0 {
+		value = binary.BigEndian.AppendUint64(value, id.Generation)
+	}
+	tx.Set(encodeIDKey(prefixRestore, id.Volume), value)
+}
+
+// isRestoring reports whether a volume ID is reserved, and its volume neither published nor retired.
 func isRestoring(reader kv.Reader, volume uint64) bool {
 	return getRestoredBackup(reader, volume) != 0 && reader.Get(encodeIDKey(prefixVolumeName, volume)) == nil
 }
 
 // CheckRestoring fails unless the restore with the given ID is in progress.
 func CheckRestoring(reader kv.Reader, id *wire.RestoreID) error {
-	if !isRestoring(reader, id.GetVolume()) || getRestoredBackup(reader, id.Volume) != id.Backup {
+	if stored := getRestore(reader, id.GetVolume()); !isRestoring(reader, stored.Volume) || stored.Backup != id.Backup || stored.Generation != id.Generation {
 		return errcode.New(errcode.Conflict, "volume %016x is not being restored from backup %016x", id.GetVolume(), id.GetBackup())
 	}
 	return nil
@@ -51,9 +64,12 @@ func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation,
 		}
 	}
 	request.InheritsSchedule = request.Publish != nil && s.features.RequireLevel(ctx, format.FeatureLevel4) == nil
+	request.KeepsId = request.KeepsId && s.features.RequireLevel(ctx, format.FeatureLevel4) == nil
 	if request.Abandon && request.Id != nil { // The backup with which the restore began may be gone.
 		err := s.group.Read(ctx, func(reader kv.Reader) error {
-			request.Id.Backup = cmp.Or(getRestoredBackup(reader, request.Id.Volume), request.Id.Backup)
+			if stored := getRestore(reader, request.Id.Volume); stored.Backup != 0 {
+				request.Id = stored
+			}
 			return nil
 		})
 		if err != nil {
@@ -67,6 +83,12 @@ func (s *service) handleRestoreVolume(ctx context.Context, origin *rpc.Mutation,
 	result := proposeEncoded(ctx, origin, s.group, append([]byte{kindRestore}, encoded...))
 	if request.Begin != "" && errors.Is(result.err, errcode.Exists) {
 		return s.checkFinishedRestore(ctx, request, result.err)
+	}
+	if result.clearID != nil {
+		return &wire.RestoreResponse{ClearId: result.clearID}, nil
+	}
+	if result.err == nil && request.Begin != "" && request.Id.Generation != 0 {
+		result.err = s.enforceAccessLog(ctx)
 	}
 	if result.err != nil || request.Publish == nil && !request.Abandon && !request.Confirm {
 		return &wire.RestoreResponse{Resumed: result.isResumed}, result.err
@@ -111,6 +133,8 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 		result.err = confirmMembers(tx, id.Volume, request.RetireKey)
 	case request.RetireKey && request.Publish == nil: // Only retireRestoredKeys proposes this.
 		applyRetireRestoredKey(tx, id.Volume)
+	case request.Begin != "" && request.KeepsId && isRestoring(tx, id.Volume) && getRestore(tx, id.Volume).Generation != id.Generation:
+		result.clearID = getRestore(tx, id.Volume)
 	case request.Begin != "":
 		if result.isResumed = inProgress == nil; !result.isResumed {
 			result.err = beginRestore(tx, id, request.Begin)
@@ -133,6 +157,11 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 				inheritDefaultSchedule(audited, request.Publish.Volume)
 			}
 		}
+	case request.Abandon && request.KeepsId:
+		deleteVolumeTables(tx, id.Volume)
+		// Unlike a count, the IDs of sessions also rise across a recovery.
+		result.clearID = &wire.RestoreID{Volume: id.Volume, Backup: abandonedBackup, Generation: max(id.Generation+1, highestSessionID.get(tx))}
+		storeRestore(tx, result.clearID)
 	case request.Abandon:
 		retireVolumeID(tx, id.Volume)
 	default:
@@ -142,16 +171,21 @@ func applyRestore(tx kv.Writer, now time.Time, encoded []byte) (result commandRe
 }
 
 func beginRestore(tx kv.Writer, id *wire.RestoreID, name string) error {
+	stored := getRestore(tx, id.Volume)
 	switch existing := tx.Get(encodeIDKey(prefixVolumeName, id.Volume)); {
 	case len(existing) > 0 || tx.Get(encodeVolumeKey(name)) != nil:
 		return errcode.New(errcode.Exists, "volume %q; restore it into another cluster", name)
 	case existing != nil:
 		// Storage servers may still delete its blocks, whose write IDs the backup shares.
 		return errcode.New(errcode.Exists, "volume %q was deleted from this cluster, which never reuses its ID; restore it into another cluster", name)
-	case getRestoredBackup(tx, id.Volume) != 0:
-		return errcode.New(errcode.Exists, "the restore of another backup of volume %q is unfinished; resume it with a backup of the same snapshot, or free its space with --abandon", name)
+	case stored.Generation != id.Generation:
+		return errcode.New(errcode.Exists, "a restore of volume %q was abandoned; upgrade this client to restore it again", name)
+	case stored.Backup == abandonedBackup:
+		appendAccessChange(tx, &wire.AccessChange{Volume: id.Volume, RepeatsWriteIds: true})
+	case stored.Backup != 0:
+		return errcode.New(errcode.Exists, "the restore of another backup of volume %q is unfinished; resume it with a backup of the same snapshot, or delete it with --abandon", name)
 	}
-	tx.Set(encodeIDKey(prefixRestore, id.Volume), binary.BigEndian.AppendUint64(nil, id.Backup))
+	storeRestore(tx, id)
 	return nil
 }
 

@@ -19,7 +19,7 @@ const (
 	prefixVolumeName   = 4  // volume ID -> volume name, empty once it is deleted
 	prefixPlacement    = 5  // -> wire.PlacementMap
 	prefixQuota        = 6  // volume ID -> limit in blocks
-	prefixRestore      = 7  // volume ID -> the ID of the backup that it is or was restored from
+	prefixRestore      = 7  // volume ID -> the ID of the backup that it is or was restored from, and any wire.RestoreID.generation
 	prefixAuditEntry   = 8  // sequence -> wire.AuditEntry
 	prefixDowntimes    = 9  // -> wire.Downtimes
 	prefixSessionOwner = 10 // certificate name -> the number of its live sessions
@@ -135,8 +135,10 @@ func (StateMachine) Apply(tx kv.Writer, entry consensus.Entry, commands [][]byte
 type commandResult struct {
 	sessionID uint64
 	isResumed bool
-	snapshot  *wire.SnapshotInfo
-	err       error
+	// clearID is wire.RestoreResponse.ClearId.
+	clearID  *wire.RestoreID
+	snapshot *wire.SnapshotInfo
+	err      error
 }
 
 func applyCommand(tx kv.Writer, entry consensus.Entry, encoded []byte) (result commandResult) {

@@ -174,12 +174,16 @@ func purgeVolume(tx kv.Writer, volume *wire.Volume) {
 	retireVolumeID(tx, id)
 }
 
-func retireVolumeID(tx kv.Writer, id uint64) {
+func deleteVolumeTables(tx kv.Writer, id uint64) {
 	for _, prefix := range []byte{prefixBackupTime, prefixKeyringRecord, prefixApproval, prefixGrant, prefixQuota, prefixQuotaShares, prefixRetiredEpoch, prefixExposedEpoch, prefixRetainedGrant} {
 		for _, key := range listKeys(tx, encodeIDKey(prefix, id)) {
 			tx.Delete(key)
 		}
 	}
+}
+
+func retireVolumeID(tx kv.Writer, id uint64) {
+	deleteVolumeTables(tx, id)
 	storeMirrored(tx, id, &wire.MirroredVolume{})
 	tx.Set(encodeIDKey(prefixVolumeName, id), nil)
 	appendAccessChange(tx, &wire.AccessChange{Volume: id, Deleted: true})

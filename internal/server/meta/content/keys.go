@@ -28,11 +28,12 @@ const (
 )
 
 const (
-	prefixRetainedIndex    byte = 0x1f
-	prefixUsage            byte = 0x30
-	prefixQuotaFence       byte = 0x31 // volume ID -> wire.QuotaFence.min_version
-	prefixQuotaReservation byte = 0x32
-	prefixSnapshotBlocks   byte = 0x3d
+	prefixRetainedIndex     byte = 0x1f
+	prefixUsage             byte = 0x30
+	prefixQuotaFence        byte = 0x31 // volume ID -> wire.QuotaFence.min_version
+	prefixQuotaReservation  byte = 0x32
+	prefixRestoreGeneration byte = 0x33 // volume ID -> a wire.RestoreID.generation, and a byte if its ClearRestore is done
+	prefixSnapshotBlocks    byte = 0x3d
 )
 
 const (

@@ -1,6 +1,9 @@
 package content
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
@@ -8,13 +11,60 @@ import (
 	"github.com/blindfs/blindfs/internal/server/meta/session"
 )
 
-// CheckUnpublished fails once the shard has learned that a restore has ended. Publishing and
+// checkUnpublished fails once the shard has learned that a restore has ended. Publishing and
 // abandoning both set the volume's key epoch fence, so a delayed request cannot change a volume in use.
-func CheckUnpublished(reader kv.Reader, volume format.VolumeID) error {
+func checkUnpublished(reader kv.Reader, volume format.VolumeID) error {
 	if GetKeyEpochFence(reader, volume) != 0 {
 		return errcode.New(errcode.Conflict, "the restore of volume %016x has ended", uint64(volume))
 	}
 	return nil
+}
+
+func loadRestoreGeneration(reader kv.Reader, volume uint64) (generation uint64, isCleared bool) {
+	value := reader.Get(makeIntegerKey(prefixRestoreGeneration, volume))
+	return decodeInteger(value), len(value) != 8
+}
+
+// CheckRestore fails unless the shard accepts the windows and entries of the restore id.
+func CheckRestore(reader kv.Reader, id *wire.RestoreID) error {
+	if generation, isCleared := loadRestoreGeneration(reader, id.GetVolume()); generation != id.GetGeneration() || !isCleared {
+		return newRestoreGenerationError(id, generation)
+	}
+	return checkUnpublished(reader, format.VolumeID(id.GetVolume()))
+}
+
+func newRestoreGenerationError(id *wire.RestoreID, stored uint64) error {
+	return errcode.New(errcode.Conflict, "the restore of volume %016x has generation %d, but a shard has %d; repeat it, or else abandon it", id.GetVolume(), id.GetGeneration(), stored)
+}
+
+// ClearRestore applies a wire.ClearRestoreRequest. It deletes up to maxFileCount files, and one batch of purgeTree.
+func (b *Batch) ClearRestore(request *wire.ClearRestoreRequest, maxFileCount int, purgeTree func(tx kv.Writer, volume uint64, cursor []byte) (next []byte)) (*wire.ClearRestoreResponse, error) {
+	id, progress := request.Id, request.Progress
+	switch generation, isCleared := loadRestoreGeneration(b.tx, id.GetVolume()); {
+	case generation > id.GetGeneration():
+		return nil, newRestoreGenerationError(id, generation)
+	case generation == id.GetGeneration() && isCleared:
+		return &wire.ClearRestoreResponse{IsDone: true}, nil
+	}
+	after := FileKey{Volume: format.VolumeID(id.Volume)}
+	if err := checkUnpublished(b.tx, after.Volume); err != nil {
+		return nil, err
+	}
+	copy(after.File[:], progress.GetLastFile())
+	keys := ListFiles(b.tx, after, maxFileCount)
+	for _, key := range keys {
+		b.deleteFile(key)
+	}
+	response := &wire.ClearRestoreResponse{TreeCursor: bytes.Clone(purgeTree(b.tx, id.Volume, progress.GetTreeCursor()))}
+	if len(keys) == maxFileCount {
+		response.LastFile = keys[len(keys)-1].File[:]
+	}
+	value := binary.BigEndian.AppendUint64(nil, id.Generation)
+	if response.IsDone = len(keys) == 0 && response.TreeCursor == nil && progress.SizeVT() == 0; response.IsDone {
+		value = append(value, 1)
+	}
+	b.tx.Set(makeIntegerKey(prefixRestoreGeneration, id.Volume), value)
+	return response, nil
 }
 
 // ValidateRestore checks everything about a request that does not depend on the shard's state, and
@@ -47,7 +97,7 @@ func (b *Batch) RestoreWindow(request *wire.RestoreWindowRequest) error {
 		return err
 	}
 	e, window := b.editFile(key), request.Window
-	for _, err := range []error{b.shard.checkOwner(key), CheckUnpublished(b.tx, key.Volume), e.checkFences(window.Extents, 0)} {
+	for _, err := range []error{b.shard.checkOwner(key), CheckRestore(b.tx, request.Id), e.checkFences(window.Extents, 0)} {
 		if err != nil {
 			return err
 		}

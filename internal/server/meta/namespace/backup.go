@@ -103,7 +103,7 @@ func ValidateRestore(request *wire.RestoreEntriesRequest) error {
 // RestoreEntries applies a wire.RestoreEntriesRequest. A failure keeps the entries before the one that failed.
 func RestoreEntries(tx kv.Writer, entry consensus.Entry, request *wire.RestoreEntriesRequest) error {
 	t := newTreeWriter(tx, format.VolumeID(request.Id.GetVolume()), entry)
-	if err := cmp.Or(ValidateRestore(request), content.CheckUnpublished(tx, t.volume)); err != nil {
+	if err := cmp.Or(ValidateRestore(request), content.CheckRestore(tx, request.Id)); err != nil {
 		return err
 	}
 	for _, exported := range request.Entries {
