@@ -104,15 +104,18 @@ func (h *Handle) Close() {
 	})
 }
 
-// syncHoldsPeriodically runs while the table is not empty.
+// syncHoldsPeriodically runs while the table is not empty. It logs a refusal once, because that lasts until the device regains the volume.
 func (t *Tree) syncHoldsPeriodically(ctx context.Context) {
+	var previousErr error
 	for range periodic.Ticks(ctx, holdInterval) {
 		needsSession, isEmpty := t.handles.checkPending()
 		if isEmpty {
 			return
 		}
 		if needsSession {
-			if err := t.syncHolds(ctx); err != nil && ctx.Err() == nil {
+			err := t.syncHolds(ctx)
+			isRepeatedRefusal := errors.Is(err, errcode.PermissionDenied) && errors.Is(previousErr, errcode.PermissionDenied)
+			if previousErr = err; err != nil && ctx.Err() == nil && !isRepeatedRefusal {
 				t.volume.Client.Config().Logger.Warn("registration of open files failed", "error", err)
 			}
 		}

@@ -498,8 +498,10 @@ type ReserveQuotaCommand struct {
 	// As in LimitedCommitCommand. Without share_version there is no limit.
 	ShardLimitBlocks uint64  `protobuf:"varint,2,opt,name=shard_limit_blocks,json=shardLimitBlocks,proto3" json:"shard_limit_blocks,omitempty"`
 	ShareVersion     *uint64 `protobuf:"varint,3,opt,name=share_version,json=shareVersion,proto3,oneof" json:"share_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless this is 0, the command only deletes the reservation of this session, whose device has lost request.volume.
+	RemovedSession uint64 `protobuf:"varint,4,opt,name=removed_session,json=removedSession,proto3" json:"removed_session,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReserveQuotaCommand) Reset() {
@@ -553,6 +555,13 @@ func (x *ReserveQuotaCommand) GetShareVersion() uint64 {
 	return 0
 }
 
+func (x *ReserveQuotaCommand) GetRemovedSession() uint64 {
+	if x != nil {
+		return x.RemovedSession
+	}
+	return 0
+}
+
 var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
@@ -597,11 +606,12 @@ const file_quota_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x122\n" +
 	"\toperation\x18\x03 \x01(\v2\x14.blindfs.OperationIDR\toperation\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\x04R\n" +
-	"blockCount\"\xb7\x01\n" +
+	"blockCount\"\xe0\x01\n" +
 	"\x13ReserveQuotaCommand\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.blindfs.ReserveQuotaRequestR\arequest\x12,\n" +
 	"\x12shard_limit_blocks\x18\x02 \x01(\x04R\x10shardLimitBlocks\x12(\n" +
-	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01B\x10\n" +
+	"\rshare_version\x18\x03 \x01(\x04H\x00R\fshareVersion\x88\x01\x01\x12'\n" +
+	"\x0fremoved_session\x18\x04 \x01(\x04R\x0eremovedSessionB\x10\n" +
 	"\x0e_share_versionB3Z1github.com/blindfs/blindfs/internal/protocol/wireb\x06proto3"
 
 var (

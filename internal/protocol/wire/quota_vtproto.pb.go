@@ -440,6 +440,11 @@ func (m *ReserveQuotaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedSession != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedSession))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ShareVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ShareVersion))
 		i--
@@ -630,6 +635,9 @@ func (m *ReserveQuotaCommand) SizeVT() (n int) {
 	}
 	if m.ShareVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ShareVersion))
+	}
+	if m.RemovedSession != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedSession))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1635,6 +1643,25 @@ func (m *ReserveQuotaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShareVersion = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSession", wireType)
+			}
+			m.RemovedSession = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedSession |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,13 +15,12 @@ import (
 	"github.com/blindfs/blindfs/internal/client/keyring"
 	"github.com/blindfs/blindfs/internal/client/lock"
 	"github.com/blindfs/blindfs/internal/client/member"
-	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/chain"
+	"github.com/blindfs/blindfs/internal/client/session"
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
 
@@ -230,23 +229,36 @@ func TestRemovalFromGroupEndsOnlyLocksInLostVolumes(t *testing.T) {
 	})
 }
 
-func TestIdleReservationOfQuotaEndsNoLock(t *testing.T) {
+// The claims keep the client from releasing its reservations.
+func TestRemovalDeletesReservationOfQuotaAndEndsNoLock(t *testing.T) {
 	runWithFirm(t, func(f *firm) {
 		ctx, exclusive := f.Context(), lock.Lock{Mode: lock.Exclusive, Last: 9}
 		matterFile := f.createMatter(wire.Role_WRITER)
 		require.NoError(f, f.alice.GrantPerson(ctx, matterName, "bob", wire.Role_WRITER))
 		file := createFile(f.T, openVolume(f.T, f.alice), "brief", nil)
-		_, err := f.openMatter(f.bob).SetLock(ctx, matterFile, exclusive)
+		getUsedBlocks := func(name string) uint64 {
+			volume, err := session.CallCluster(ctx, f.operator.Client, wire.GetVolume, &wire.GetVolumeRequest{Name: name})
+			require.NoError(f, err)
+			quota, err := session.CallCluster(ctx, f.operator.Client, wire.GetQuota, &wire.Quota{Volume: volume.Id})
+			require.NoError(f, err)
+			return quota.UsedBlocks
+		}
+		keptVolume, lostVolume := f.openMatter(f.bob), openVolume(f.T, f.bob)
+		_, err := keptVolume.SetLock(ctx, matterFile, exclusive)
 		require.NoError(f, err)
-		lostVolume := openVolume(f.T, f.bob)
+		unreservedBlocks := getUsedBlocks(volumeName)
+		require.True(f, keptVolume.ClaimQuota(ctx, matterFile, 1))
 		require.True(f, lostVolume.ClaimQuota(ctx, file, 1))
-		lostVolume.FinishQuotaClaim(file, 1)
+		require.Greater(f, getUsedBlocks(volumeName), unreservedBlocks)
+		keptBlocks := getUsedBlocks(matterName)
 
 		require.NoError(f, f.administrator.RemoveFromGroup(ctx, groupName, []string{"bob"}))
+		require.Equal(f, unreservedBlocks, getUsedBlocks(volumeName))
 		time.Sleep(sessionEndDelay)
+		require.Equal(f, keptBlocks, getUsedBlocks(matterName))
 		conflict, err := f.openMatter(f.alice).SetLock(ctx, matterFile, exclusive)
 		require.NoError(f, err)
-		knownbug.ExpectFailure(f, "wall5", func(t require.TestingT) { require.NotNil(t, conflict) })
+		require.NotNil(f, conflict)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/server/meta/cluster"
 	"github.com/blindfs/blindfs/internal/server/meta/content"
 	"github.com/blindfs/blindfs/internal/server/meta/lock"
 	"github.com/blindfs/blindfs/internal/server/meta/namespace"
@@ -54,10 +55,47 @@ func (s *Server) handleFindSessionRecords(ctx context.Context, caller rpc.Peer, 
 	if err != nil {
 		return nil, err
 	}
+	if err := s.dropLostQuotaReservations(ctx, target, query); err != nil {
+		return nil, err
+	}
+	return readSessionRecords(ctx, target, query, lock.GetSessionPrefix, content.GetPinPrefix, namespace.GetHoldPrefix)
+}
+
+// dropLostQuotaReservations deletes the reservations that the sessions of query have in volumes that they have lost.
+// The gate refuses their release. Unlike a lock, a reservation can end without its session, because no commit there follows.
+func (s *Server) dropLostQuotaReservations(ctx context.Context, target *shard, query *wire.SessionRecordQuery) error {
+	found, err := readSessionRecords(ctx, target, query, content.MakeQuotaReservationKey)
+	if err != nil || len(found.Sessions) == 0 {
+		return err
+	}
+	var commands []*wire.ReserveQuotaCommand
+	err = s.node.Group(format.ClusterGroup).Read(ctx, func(reader kv.Reader) error {
+		for index, id := range found.Sessions {
+			if volume := found.Volumes[index]; cluster.HasLostVolume(reader, id, []uint64{volume}) {
+				commands = append(commands, &wire.ReserveQuotaCommand{Request: &wire.ReserveQuotaRequest{Volume: volume}, RemovedSession: id})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var proposals errgroup.Group
+	for _, command := range commands {
+		proposals.Go(func() error {
+			_, err := proposeCommand[wire.Empty](ctx, target, kindReserveQuota, command)
+			return err
+		})
+	}
+	return proposals.Wait()
+}
+
+// readSessionRecords returns a session and a volume for each of the prefixes of query that has a record.
+func readSessionRecords(ctx context.Context, target *shard, query *wire.SessionRecordQuery, encoders ...prefixEncoder) (*wire.SessionRecordQuery, error) {
 	return serveRead(ctx, target, query, func(reader kv.Reader, query *wire.SessionRecordQuery) (*wire.SessionRecordQuery, error) {
 		found := &wire.SessionRecordQuery{}
 		for _, id := range query.Sessions {
-			for _, getPrefix := range []prefixEncoder{lock.GetSessionPrefix, content.GetPinPrefix, namespace.GetHoldPrefix, content.MakeQuotaReservationKey} {
+			for _, getPrefix := range encoders {
 				for _, volume := range listRecordVolumes(reader, getPrefix, id, query.Volume, cmp.Or(query.Volume, math.MaxUint64)) {
 					found.Sessions, found.Volumes = append(found.Sessions, id), append(found.Volumes, volume)
 				}

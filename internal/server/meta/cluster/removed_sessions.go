@@ -1,7 +1,7 @@
 package cluster
 
 // A removed device cannot release its locks, pins and holds, and it can renew its sessions for as long as it belongs
-// to another volume. So the sessions with such records end. Its other sessions go on.
+// to another volume. So the sessions with such records end. Its other sessions go on, without their reservations of quota.
 //
 // From feature level 2 on, an epoch that removes devices stays pending until those sessions have ended, so a later
 // leader finishes what the request's handler did not. Both may run at once.
@@ -85,7 +85,7 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 	if canSearch && s.awaitShardFences(queryContext) == nil {
 		if volumesBySession, err := s.config.FindSessionRecords(queryContext, searchedVolume, ids); err == nil {
 			_ = s.group.ReadLocal(func(reader kv.Reader) error { // A failure stops the node.
-				ids = slices.DeleteFunc(ids, func(id uint64) bool { return !hasLostVolume(reader, id, volumesBySession[id]) })
+				ids = slices.DeleteFunc(ids, func(id uint64) bool { return !HasLostVolume(reader, id, volumesBySession[id]) })
 				return nil
 			})
 		}
@@ -96,8 +96,8 @@ func (s *service) endRemovedSessions(ctx context.Context, volume uint64, epoch u
 	return s.endSessions(ctx, ids)
 }
 
-// hasLostVolume reports whether the owner of a session lacks a role in one of volumes that is not purged.
-func hasLostVolume(reader kv.Reader, sessionID uint64, volumes []uint64) bool {
+// HasLostVolume reports whether the owner of a session lacks a role in one of volumes that is not purged.
+func HasLostVolume(reader kv.Reader, sessionID uint64, volumes []uint64) bool {
 	deviceKey := decodePrincipal(getSessionPrincipal(reader, sessionID))
 	return slices.ContainsFunc(volumes, func(id uint64) bool {
 		volume := findVolume(reader, id)

@@ -86,7 +86,8 @@ type Config struct {
 	// IsAccessApplied reports whether every shard enforces the access log through version. It is nil
 	// if there are no shards.
 	IsAccessApplied func(ctx context.Context, version uint64) bool
-	// FindSessionRecords maps each of sessions to the volumes in which it has a lock, pin or hold. It searches only
+	// FindSessionRecords deletes the reservations of quota that sessions have in lost volumes.
+	// It maps each of sessions to the volumes in which it has a lock, pin or hold. It searches only
 	// volume, unless that is 0, which needs feature level 4. It is nil if there are no shards.
 	FindSessionRecords func(ctx context.Context, volume uint64, sessions []uint64) (map[uint64][]uint64, error)
 	// CountSnapshotBlocks returns the number of blocks that the snapshots of a volume retain, or of all for 0.

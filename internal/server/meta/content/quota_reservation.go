@@ -44,6 +44,10 @@ func (b *Batch) ReserveQuota(command *wire.ReserveQuotaCommand) error {
 		return newInvalidError("reservation has volume %#x and block_count %d, expected a volume and at most %d", request.GetVolume(), request.GetBlockCount(), format.MaxReservedQuotaBlocks)
 	}
 	operation, volume := request.Operation, format.VolumeID(request.Volume)
+	if command.RemovedSession != 0 {
+		b.replaceQuotaReservation(command.RemovedSession, volume, quotaReservation{})
+		return nil
+	}
 	if _, isDuplicate, err := session.Begin(b.tx, operation); err != nil || isDuplicate {
 		return err
 	}
