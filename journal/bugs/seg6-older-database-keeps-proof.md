@@ -8,7 +8,7 @@ Found by a model testing durability on real disks.
   directory count as empty. The start removes the membership file, so a restart cannot forget that, and a full disk cannot prevent it.
 - **Cost:** one small record for each group and checkpoint.
 - **Second fix:** an earlier release's log has no such record, so the first start still missed the loss in idle groups. If that log is truncated and has no entry of an assigned group,
-  an invalid record in the manifest now makes the directory count as empty. With a valid manifest the server only gives up its proof of a current disk, because an intact database can be older too.
-- **Its cost:** if that one start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, or a lone server fail once.
+  an invalid record in the manifest now makes the directory count as empty. An intact database can be older too, so one that has none of the log's entries gives up its proof of a current disk ([upgrade1](upgrade1-idle-shard-voids-proof.md)).
+- **Its cost:** if such a start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, or a lone server fail once.
   Each start reads the manifest twice.
 - **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`.

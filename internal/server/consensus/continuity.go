@@ -83,7 +83,7 @@ func endsWhereIncarnationDid(file *wire.ContinuityFile, replayedPosition, counte
 }
 
 // openContinuity follows the replay of the log, and precedes its first write.
-func (n *Node) openContinuity(hasUncheckedStore bool) (err error) {
+func (n *Node) openContinuity(mayDatabaseBeOlder bool) (err error) {
 	c, file := &n.continuity, &wire.ContinuityFile{}
 	if c.counter, err = n.config.Memory.GetCell("counter " + n.self.configuredAddress); err != nil {
 		return err
@@ -92,7 +92,7 @@ func (n *Node) openContinuity(hasUncheckedStore bool) (err error) {
 		file.Reset() // It proves nothing, so the server rejoins as after a power cut.
 	}
 	token, counted := c.counter[fileTokenWord].Load(), c.counter[logPositionWord].Load()
-	if hasUncheckedStore || !endsWhereIncarnationDid(file, c.replayedPosition, token, counted) {
+	if mayDatabaseBeOlder || !endsWhereIncarnationDid(file, c.replayedPosition, token, counted) {
 		file.Topology = nil
 	}
 	c.rejoinedPosition = cmp.Or(file.RejoinedLogPosition, c.replayedPosition)

@@ -88,6 +88,15 @@ func (n *Node) hasUncheckedStore() bool {
 		slices.ContainsFunc(groups, func(g *Group) bool { return g.replica.isAssigned() && g.term > 0 && g.log.getLastIndex() == 0 })
 }
 
+// hasStoredLoggedEntry directly follows the replay. It reports whether the database has an entry that the log has too. The stores are
+// written back together, so the database then also has the earlier entries that the log has dropped.
+func (n *Node) hasStoredLoggedEntry() bool {
+	return slices.ContainsFunc(n.getGroups(), func(g *Group) bool {
+		applied, _ := g.store.Applied()
+		return g.log.getLastIndex() > 0 && applied > g.log.getBaseIndex()
+	})
+}
+
 // checkLogSegments returns an error if a segment between two others is missing.
 func (n *Node) checkLogSegments() error {
 	segments := n.log.ListSegments()

@@ -115,7 +115,7 @@ func TestServerThatHasLostSyncedDataVotesInNoGroup(t *testing.T) {
 	}
 }
 
-// An intact database can be older too, and the log of an earlier release does not show that for an idle group.
+// An intact database can be older too, and the log of an earlier release does not show that if every group was idle.
 func TestUncheckedStoreIsNotProvenCurrent(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
 		s := c.servers[0]
@@ -133,6 +133,9 @@ func TestUncheckedStoreIsNotProvenCurrent(t *testing.T) {
 		require.True(t, restartCleanly())
 		dropLoggedEntriesWithoutIndices(t, s)
 		require.False(t, restartCleanly())
+		require.True(t, restartCleanly())
+		dropLoggedEntriesWithoutIndices(t, s)
+		c.commit("a") // Only the shard is idle.
 		require.True(t, restartCleanly())
 		dropLoggedEntries(t, s)
 		require.True(t, restartCleanly())

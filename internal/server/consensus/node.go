@@ -153,6 +153,7 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 		return err
 	}
 	hasUncheckedStore := n.hasUncheckedStore()
+	mayBeOlder := hasUncheckedStore && !n.hasStoredLoggedEntry()
 	loss, err := n.openGroups()
 	if loss == nil && hasUncheckedStore && hasInvalidManifest {
 		loss = errcode.New(errcode.Corrupt, "the manifest in %s has an invalid record, and the log does not show how far the database had stored", stateDirectory)
@@ -166,7 +167,7 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	if err != nil {
 		return err
 	}
-	return n.openContinuity(hasUncheckedStore)
+	return n.openContinuity(mayBeOlder)
 }
 
 // Failed delivers the error that stopped the node, if one does. The caller must still call Close.
