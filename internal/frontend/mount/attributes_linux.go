@@ -120,6 +120,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, n *node) (err error) {
 		n.kernel.recordExclusiveLock()
+		n.zeroingGeneration.Store(n.sizeGeneration.Load())
 		origin, isTruncate := newOrigin(in.Pid), in.Valid&fuse.FATTR_SIZE != 0
 		isAnnounced := n.hasLostCapability.Swap(false) && n.kernel.capabilityRemoverID.Load() == in.Pid
 		if isAnnounced {

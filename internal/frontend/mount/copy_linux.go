@@ -14,6 +14,8 @@ const (
 	// copyChunkSize is the most that one copy_file_range(2) copies.
 	copyChunkSize       = 16 << 20
 	maxConcurrentCopies = 8
+	// errMappedDestination makes the kernel copy by splice. After a successful reply it would discard the stores into each page that the copy touches.
+	errMappedDestination = errnoError(syscall.EXDEV)
 )
 
 // CopyFileRange copies through this client. The kernel's fallback would commit every 64 KiB.
@@ -30,6 +32,9 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 		destination.kernel.recordExclusiveLock()
 		destination.kernel.takeAnnouncement(in.Pid)
 		defer func() { target.finishExtension(destination, end) }()
+		if target.cache.mayHaveWritablePages(destination) {
+			return errMappedDestination
+		}
 		if err := target.cache.stores.waitForFile(ctx, destination.id); err != nil {
 			return err
 		}
@@ -64,12 +69,17 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 		if err = target.applyChange(ctx, destination, origin, output, content.NewWrite(buffer[:byteCount], int64(in.OffOut)), 0); err == nil && output.isSynchronous {
 			err = output.file.CheckCommitted(ctx)
 		}
-		if err == nil {
-			copiedBytes = uint32(byteCount)
-			progress.recordCall(byteCount, isOutpaced(source, in))
-			end = in.OffOut + uint64(byteCount)
+		if err != nil {
+			return err
 		}
-		return err
+		end = in.OffOut + uint64(byteCount)
+		destination.kernel.recordHole(zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.OffOut, end: end, discardsStores: true})
+		if target.cache.mayHaveWritablePages(destination) { // The first fault came during the copy, which the kernel now repeats.
+			return errMappedDestination
+		}
+		copiedBytes = uint32(byteCount)
+		progress.recordCall(byteCount, isOutpaced(source, in))
+		return nil
 	})
 	return copiedBytes, status
 }

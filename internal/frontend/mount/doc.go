@@ -36,8 +36,8 @@
 //     the file open with O_RDWR, the added pages give SIGBUS in any mapping, and EIO in sendfile, until that call returns.
 //   - A store of zero into the last page can be refused if it overlaps a change of the size, because the kernel writes
 //     zeros there too.
-//   - If a chmod, chown, utimes or truncate raises the kernel's size after another client's change, a load during that call can
-//     return zeros past the old size.
+//   - If another client writes bytes that a concurrent chmod, chown, utimes, truncate or fallocate is about to zero in the page
+//     cache, a fault on them takes 1 s and can give SIGBUS in any mapping, and EIO in sendfile.
 //   - After stores are discarded, mlock does not return and no store is committed until the descriptors and mappings
 //     that had O_RDWR are closed.
 //   - A concurrent chmod can undo the update of the kernel's size by a stat.

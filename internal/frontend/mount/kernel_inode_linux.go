@@ -53,6 +53,8 @@ type kernelInode struct {
 	pendingSetAttr *sizeReply
 	// sizeBeforeSetAttr is the lowest size to which the kernel can have applied pendingSetAttr.
 	sizeBeforeSetAttr uint64
+	// pendingHole is the last reply to a FALLOCATE or COPY_FILE_RANGE that erases cached bytes, until it has certainly been applied.
+	pendingHole *zeroedRange
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange
 	// sizeBeforeWrite is the lowest size until the last write is applied, or nil once it certainly is.
@@ -297,6 +299,9 @@ func (k *kernelInode) confirmRepliesTo(threadID uint32) {
 	if k.sizeBeforeWrite != nil && k.sizeBeforeWrite.hasThread(threadID) {
 		k.sizeBeforeWrite = nil
 	}
+	if k.pendingHole != nil && k.pendingHole.hasThread(threadID) {
+		k.pendingHole = nil
+	}
 	if k.pendingSetAttr != nil && k.pendingSetAttr.hasThread(threadID) {
 		k.confirmSetAttr()
 	}
@@ -304,7 +309,7 @@ func (k *kernelInode) confirmRepliesTo(threadID uint32) {
 
 // confirmSetAttr notes that the previous holder of the lock has released it.
 func (k *kernelInode) confirmSetAttr() {
-	k.confirmationTime, k.sizeBeforeWrite = advanceClock(), nil
+	k.confirmationTime, k.sizeBeforeWrite, k.pendingHole = advanceClock(), nil, nil
 	if reply := k.pendingSetAttr; reply != nil {
 		k.sizes.remove(func(r sizeRange) bool { return r.time < reply.time })
 		k.pendingSetAttr = nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
 
@@ -187,9 +188,10 @@ func (f *fileSystem) prepareSeekToEnd(ctx context.Context, file *node, origin re
 }
 
 // finishExtension precedes the reply to FALLOCATE or COPY_FILE_RANGE. end is 0 unless the file now reaches there.
-// It raises the size at once, because stat returns no larger one until the kernel has applied the reply.
+// It raises the size at once, because stat returns no larger one until the kernel has applied the reply. No ceiling
+// limits that raise: the reply would do the rest, and in Linux 7.3 that of FALLOCATE would then zero the added bytes in the cache.
 func (f *fileSystem) finishExtension(file *node, end uint64) {
-	f.raiseKernelSize(file, newOrigin(0), end)
+	f.raiseKernelSize(file, requestOrigin{time: math.MaxUint64}, end)
 	f.finishWrite(file, end, false)
 }
 

@@ -75,6 +75,9 @@ func (f *fileSystem) readPages(ctx context.Context, file *node, read *pageRead, 
 				return err
 			}
 		}
+		if err := f.waitForZeroing(ctx, file, read, in.Pid, buffer[:byteCount]); err != nil {
+			return err
+		}
 		return f.volume.CheckLocks(ctx, file.id)
 	})
 	if err == nil {

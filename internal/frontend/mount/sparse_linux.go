@@ -20,6 +20,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	return f.handle(interrupt, &in.InHeader, func(ctx context.Context, file *node) (err error) {
 		var end uint64
 		file.kernel.recordExclusiveLock()
+		file.zeroingGeneration.Store(file.sizeGeneration.Load())
 		file.kernel.takeAnnouncement(in.Pid)
 		defer func() { f.finishExtension(file, end) }()
 		if err := f.handles.get(in.Fh).file.Sync(ctx); err != nil {
@@ -37,6 +38,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			}
 			err = volume.ZeroRange(ctx, file.id, offset, length, mayExtend)
 			f.synchronizeFile(file) // The kernel would keep a partly zeroed page, whose baseline lacks the zeros.
+			if err == nil {
+				f.finishZeroing(file, zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.Offset, end: in.Offset + in.Length})
+			}
 		case mode != 0:
 			return errnoError(syscall.EOPNOTSUPP)
 		case mayExtend:

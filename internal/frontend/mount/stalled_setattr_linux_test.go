@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -115,6 +117,49 @@ func TestStoreBesideStalledRaiseOfSize(t *testing.T) {
 	}
 }
 
+// The same reply zeroes the second page, and drops it only after the first, which a fault keeps locked.
+func TestLoadBesideStalledRaiseOfSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	for name, flag := range map[string]int{"ReadOnlyDescriptor": os.O_RDONLY, "ReadWriteDescriptor": os.O_RDWR} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeFile(f.onA("file"), repeatByte('.', pageSize+12))
+			descriptor := int(f.openFile(f.onB("file"), flag).Fd())
+			mapping, err := unix.Mmap(descriptor, 0, 2*pageSize, unix.PROT_READ, unix.MAP_SHARED)
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
+			require.NoError(t, unix.Madvise(mapping, unix.MADV_RANDOM))
+			var threadID atomic.Int64
+			result := f.stallAfterReply(func() error {
+				threadID.Store(int64(unix.Gettid()))
+				return unix.Fchmod(descriptor, 0o600)
+			}, func() bool { return f.statPath(f.onA("file")).Mode&0o777 == 0o600 })
+			setStalled := controlStalledThread(t, int(threadID.Load()))
+			require.NoError(t, os.Truncate(f.onA("file"), int64(pageSize+6)))
+			require.NoError(t, exec.Command("stat", f.onB("file")).Run())
+			f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "rrrrrr")
+			if err := checkLoad(mapping, pageSize+6, 'r'); !errors.Is(err, errBus) {
+				require.NoError(t, err)
+			}
+
+			resume := f.pauseNodes(slices.Concat(f.cluster.MetaNodes(), f.cluster.StorageNodes()))
+			readResult := make(chan error, 1)
+			go func() { readResult <- unix.Madvise(mapping[:1], unix.MADV_POPULATE_READ) }()
+			time.Sleep(100 * time.Millisecond)
+			setStalled(false)
+			time.Sleep(100 * time.Millisecond)
+			// Unlike a load, this copy blocks no garbage collection, so the cluster can resume.
+			time.AfterFunc(100*time.Millisecond, resume)
+			loaded := make([]byte, 6)
+			_, err = unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{{Base: &loaded[0], Len: 6}}, []unix.RemoteIovec{{Base: uintptr(unsafe.Pointer(&mapping[pageSize+6])), Len: 6}}, 0)
+			require.NoError(t, errors.Join(<-result, <-readResult))
+			require.NoError(t, err)
+			require.Equal(t, "rrrrrr", string(loaded))
+		})
+	}
+}
+
 // controlStalledThread returns a function that moves the thread of stallAfterReply to the busy CPU, or to the others.
 func controlStalledThread(t *testing.T, threadID int) (setStalled func(bool)) {
 	var busyCPU, otherCPUs unix.CPUSet
@@ -172,12 +217,17 @@ func (f *fixture) stallAfterReply(call func() error, isCommitted func() bool) <-
 	}()
 	threadID := <-threadIDs
 	time.Sleep(100 * time.Millisecond)
-	err := errors.Join(unix.SchedSetaffinity(threadID, cpuSet), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
+	err := stallThread(threadID, cpuSet)
 	resume()
 	require.NoError(f, err)
 	waitUntil(f.T, "the change is committed", isCommitted)
 	time.Sleep(50 * time.Millisecond)
 	return result
+}
+
+// stallThread lets a thread run only when the CPU of startBusyLoops is idle.
+func stallThread(threadID int, busyCPU *unix.CPUSet) error {
+	return errors.Join(unix.SchedSetaffinity(threadID, busyCPU), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
 }
 
 // startBusyLoops occupies one CPU for duration, and returns it. With fewer loops, the scheduler would soon run an idle thread.

@@ -60,9 +60,11 @@ type node struct {
 	// releaseTruncateHold is set from prepareTruncate until that truncate arrives.
 	releaseTruncateHold atomic.Pointer[func()]
 	// sizeGeneration is a plaintext generation whose size the kernel has reached.
-	sizeGeneration   atomic.Uint64
-	isCorrectingSize atomic.Bool
-	seenChanges      changeHistory
+	sizeGeneration atomic.Uint64
+	// zeroingGeneration is sizeGeneration at the start of the last SETATTR or FALLOCATE.
+	zeroingGeneration atomic.Uint64
+	isCorrectingSize  atomic.Bool
+	seenChanges       changeHistory
 	// isSharedMemory is set once the node has had a name with sharedMemorySuffix.
 	isSharedMemory atomic.Bool
 }

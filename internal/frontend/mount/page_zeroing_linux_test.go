@@ -1,0 +1,121 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+)
+
+// The tests of this file are not parallel, like those of stalled_setattr_linux_test.go.
+
+// requireStoreKeepsOtherBytes stores into mapping while a call has yet to send its result, and checks the file afterwards.
+// The store may get SIGBUS. Otherwise it must be the only difference from contents.
+func (f *fixture) requireStoreKeepsOtherBytes(mapping []byte, contents string, result <-chan error) {
+	expected := []byte(contents)
+	if catchFault(func() error { mapping[0] = 'X'; return nil }) == nil {
+		expected[0] = 'X'
+	}
+	require.NoError(f, <-result)
+	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
+	f.requireContents("file", string(expected))
+}
+
+// The thread of fallocate zeroes the range in the cached page when it applies the reply.
+func TestStoreBesideStalledZeroingOfRange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	for name, mode := range map[string]uint32{"PunchHole": unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, "ZeroRange": unix.FALLOC_FL_ZERO_RANGE} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			file, mapping := f.mapOnB("............", 12)
+			descriptor := int(file.Fd())
+			result := f.stallAfterReply(func() error { return unix.Fallocate(descriptor, mode, 4, 4) },
+				func() bool { return readFile(t, f.onA("file"))[4] == 0 })
+			f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "rrrr", 4)
+			f.requireStoreKeepsOtherBytes(mapping, "....rrrr....", result)
+		})
+	}
+}
+
+// If the reply to fallocate raises the kernel's size, Linux 7.3 zeroes the cached bytes from the old size on. A fault that
+// finds another client's truncate while the mount prepares that reply must not keep the mount from raising the size first.
+func TestStoreBesideStalledExtension(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	f := newFixture(t)
+	owner := startMount(t, f.cluster)
+	owner.findWatchdog(t)
+	file, mapping := f.mapOnB("......", 12)
+	descriptor := int(file.Fd())
+	require.NoError(t, checkLoad(f.mapShared(f.openFile(owner.path+"/file", os.O_RDWR), 1), 0, '.'))
+	busyCPU := startBusyLoops(t, 8*time.Second) // No process can start while the owner is stopped.
+
+	threadIDs, readResult, result := make(chan int), make(chan error, 1), make(chan error, 1)
+	f.runWhileStopped(owner.command.Process.Pid, func() {
+		// The fault keeps its page locked until the owner continues, and the handler of fallocate waits for that page.
+		go func() { readResult <- unix.Madvise(mapping, unix.MADV_POPULATE_READ) }()
+		time.Sleep(100 * time.Millisecond)
+		go func() {
+			runtime.LockOSThread() // The thread ends with the goroutine.
+			threadIDs <- unix.Gettid()
+			result <- unix.Fallocate(descriptor, 0, 0, 12)
+		}()
+		threadID := <-threadIDs
+		waitUntil(t, "the extension is committed", func() bool { return f.statPath(f.onA("file")).Size == 12 })
+		require.NoError(t, os.Truncate(f.onA("file"), 6))
+		require.NoError(t, stallThread(threadID, busyCPU))
+	})
+	if err := <-readResult; !errors.Is(err, unix.EFAULT) {
+		require.NoError(t, err)
+	}
+	time.Sleep(50 * time.Millisecond)
+	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "rrrrrr")
+	f.requireStoreKeepsOtherBytes(mapping, "......rrrrrr", result)
+}
+
+// After a successful reply, the thread of copy_file_range discards each page that the copy touches, even if it is dirty.
+func TestStoreBesideCopyIntoItsPage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	root := newFixture(t)
+	expected := "\x00cccc" + repeatByte(0, 2*pageSize-5)
+	// The page is a hole, so its fault needs no storage server.
+	prepareCopy := func(f *fixture) (mapping []byte, copyRange func() error) {
+		file, mapping := f.mapOnB("", pageSize)
+		require.NoError(f, errors.Join(file.Truncate(int64(2*pageSize)), unix.Madvise(mapping, unix.MADV_RANDOM)))
+		f.writeFile(f.onA("source"), "cccc")
+		source, destination := int(f.openFile(f.onB("source"), os.O_RDONLY).Fd()), int(file.Fd())
+		return mapping, func() error {
+			_, err := unix.CopyFileRange(source, nil, destination, new(int64(1)), 4, 0)
+			return err
+		}
+	}
+	for name, isCached := range map[string]bool{"CachedPage": true, "FirstFaultDuringCopy": false} {
+		root.runCase(name, func(f *fixture) {
+			mapping, copyRange := prepareCopy(f)
+			if isCached {
+				require.NoError(f, checkLoad(mapping, 0, 0))
+			}
+			resume := f.pauseNodes(f.cluster.StorageNodes())
+			result := make(chan error, 1)
+			go func() { result <- copyRange() }()
+			time.Sleep(100 * time.Millisecond)
+			time.AfterFunc(300*time.Millisecond, resume)
+			// Unlike a store, this blocks no garbage collection if it has to wait for the storage servers.
+			require.NoError(f, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
+			f.requireStoreKeepsOtherBytes(mapping, expected, result)
+		})
+	}
+	root.runCase("FirstFaultAfterReply", func(f *fixture) {
+		mapping, copyRange := prepareCopy(f)
+		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
+		f.requireStoreKeepsOtherBytes(mapping, expected, result)
+	})
+}
