@@ -21,10 +21,13 @@ func TestCommittedSynchronousWriteGetsNoLaterLockError(t *testing.T) {
 		require.NoError(f, lockErr)
 		require.Nil(f, conflict)
 		require.NoError(f, f.file.Apply(ctx, Origin{}, content.NewAppend([]byte("synchronous"))))
+		// This claim, as of another file's buffered write, keeps a reservation that the write can use during the outage.
+		require.True(f, f.volume.ClaimQuota(ctx, f.id, 1))
+		defer f.volume.FinishQuotaClaim(f.id, 1)
 		time.Sleep(10 * time.Second)
 
-		f.apply(content.NewAppend([]byte("another thread")))
 		f.cluster.Net.Isolate(localHost)
+		f.apply(content.NewAppend([]byte("another thread")))
 		time.Sleep(20 * time.Second)
 		require.NoError(f, clienttest.WaitForLock(f.Context(), f.other, f.id, exclusiveLock))
 		f.cluster.Net.Heal()

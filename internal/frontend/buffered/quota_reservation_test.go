@@ -151,6 +151,23 @@ func TestReservationIsReleased(t *testing.T) {
 	}
 }
 
+// A File does not rely on the size of its file, which another client can lower, so an overwrite reserves the bytes before it too.
+func TestOverwriteOutlastsForeignTruncateAndFullQuota(t *testing.T) {
+	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+		const offset = 200 << 20
+		f.setQuota(largeQuotaBlocks)
+		require.NoError(f, f.other.Truncate(f.Context(), f.id, offset+1))
+		freeBlocks := f.getFreeQuotaBlocks()
+		f.apply(content.NewWrite([]byte("x"), offset))
+		require.InDelta(f, offset/format.BlockSize, freeBlocks-f.getFreeQuotaBlocks(), 4<<20/format.BlockSize)
+		require.GreaterOrEqual(f, f.getFreeQuotaBlocks(), int64(marginBlocks))
+		require.NoError(f, f.other.Truncate(f.Context(), f.id, 0))
+		f.fillQuota()
+		require.NoError(f, f.file.Sync(f.Context()))
+		require.EqualValues(f, offset+1, f.statCommitted().Size)
+	})
+}
+
 func TestNewSessionReservesAgain(t *testing.T) {
 	runFixture(t, simcluster.Options{}, true, func(f *fixture) {
 		// This claim keeps the reservation from becoming idle.
@@ -171,6 +188,19 @@ func TestWriteWithoutReservationIsNotBuffered(t *testing.T) {
 		runFixture(t, simcluster.Options{FeatureLevel: format.FeatureLevel3}, true, func(f *fixture) {
 			f.apply(content.NewAppend([]byte("x")))
 			f.requireCommitted([]byte("x"))
+		})
+	})
+	t.Run("outage", func(t *testing.T) {
+		runFixture(t, simcluster.Options{}, true, func(f *fixture) {
+			require.NoError(f, f.file.Apply(f.Context(), Origin{}, content.NewAppend([]byte("x"))))
+			f.cluster.Net.Isolate(localHost)
+			result := make(chan error, 1)
+			go func() { result <- f.file.Buffer(f.Context(), Origin{}, content.NewAppend([]byte("y"))) }()
+			time.Sleep(timing.SessionTimeout - time.Second)
+			require.Empty(f, result, "the write has returned during the outage")
+			f.cluster.Net.Heal()
+			require.NoError(f, <-result)
+			f.requireCommitted([]byte("xy"))
 		})
 	})
 	t.Run("large hole", func(t *testing.T) {

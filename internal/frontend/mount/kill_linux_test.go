@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,11 +28,11 @@ func TestKilledWriterExitsBeforeItsCommit(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	root := newFixture(t, "--write-back")
 	root.runCase("WithoutLock", func(f *fixture) {
-		f.killBufferedWriter("file", nil)()
+		f.killBufferedWriter("file", f.cluster.StorageNodes())()
 		waitUntil(f.T, "the write is committed", func() bool { return readFile(f.T, f.onA("file")) == "record" })
 	})
 	root.runCase("WithLock", func(f *fixture) {
-		f.killBufferedWriter("file.locked", nil)()
+		f.killBufferedWriter("file.locked", f.cluster.StorageNodes())()
 		file := f.openFile(f.onA("file.locked"), os.O_RDWR)
 		require.NoError(f, unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}))
 		require.Equal(f, "record", readFile(f.T, file.Name()), "the lock ended before the commit")
@@ -49,7 +50,7 @@ func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
 			m := startMount(t, cluster, "--write-back", "--timeout", timeout.String())
 			f := &fixture{T: t, cluster: cluster, rootB: m.path}
 			// Without the metadata servers the lease of the pages ends, which defers their commit.
-			f.killBufferedWriter(name, cluster.MetaNodes())
+			f.killBufferedWriter(name, slices.Concat(cluster.StorageNodes(), cluster.MetaNodes()))
 			time.Sleep(timeout - 3*time.Second) // The unmount waits up to 5 s for the RELEASE, during which the commit fails.
 			f.requireFailedStop(m, "blindfs mount: commit the buffered writes")
 		})
@@ -57,7 +58,7 @@ func TestUnmountReportsLossOfKilledWriter(t *testing.T) {
 }
 
 // runBufferedWriter creates a file, locks it if path ends in ".locked", and maps it if path ends in ".mapped". It exchanges a
-// line with its parent before and after one write or store.
+// line with its parent before and after its last write, or after its store.
 func runBufferedWriter(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
@@ -78,10 +79,11 @@ func runBufferedWriter(path string) error {
 	if filepath.Ext(path) == ".mapped" {
 		return storeIntoMapping(file, waitForLine)
 	}
-	if err := errors.Join(err, waitForLine()); err != nil {
+	_, writeErr := file.WriteString("r") // This reserves quota, without which a write blocks while the metadata servers are paused.
+	if err := errors.Join(err, writeErr, waitForLine()); err != nil {
 		return err
 	}
-	_, err = file.WriteString("record")
+	_, err = file.WriteString("ecord")
 	return errors.Join(err, waitForLine())
 }
 
@@ -100,9 +102,8 @@ func storeIntoMapping(file *os.File, waitForLine func() error) error {
 	return errors.Join(waitForLine(), waitForLine())
 }
 
-// killBufferedWriter starts a process that writes a file on mount B while the storage servers are paused, and kills it. It pauses
-// metaNodes in between, because the write needs them for its quota. resume is for the storage servers.
-func (f *fixture) killBufferedWriter(name string, metaNodes []devcluster.Node) (resume func()) {
+// killBufferedWriter starts a process that writes a file on mount B while nodes are paused, and kills it.
+func (f *fixture) killBufferedWriter(name string, nodes []devcluster.Node) (resume func()) {
 	writer := exec.Command(os.Args[0])
 	writer.Env = append(os.Environ(), writerPathVariable+"="+f.onB(name))
 	input, inputErr := writer.StdinPipe()
@@ -110,12 +111,11 @@ func (f *fixture) killBufferedWriter(name string, metaNodes []devcluster.Node) (
 	require.NoError(f, errors.Join(inputErr, outputErr, writer.Start()))
 	_, err := output.Read(make([]byte, 1))
 	require.NoError(f, err)
-	resume = f.pauseNodes(f.cluster.StorageNodes())
+	resume = f.pauseNodes(nodes)
 	_, err = io.WriteString(input, "\n")
 	require.NoError(f, err)
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(f, err)
-	f.pauseNodes(metaNodes)
 
 	require.NoError(f, writer.Process.Kill())
 	result := make(chan error, 1)
