@@ -10,7 +10,7 @@
 
 - The mount compares the blocks that it has accepted with the free quota and the cluster's free space. A write that may not fit is committed with its batch before it returns, and [fails alone](trial2-refused-call-discards-buffer.md).
   That also protects a source on another file system, and a program that ignores `close`.
-- A hole uses quota but no disk, so it counts against the quota alone, and an extending `ftruncate` is checked like a write. The mount derives holes from the size at the last `open` and its own changes since.
+- A hole uses quota but no disk, so it counts against the quota alone, and an extending `ftruncate` is checked like a write. The mount derives holes from its own changes since the `open`.
   The first fix missed them.
 - That estimate misses other clients' latest changes, and failures that have another cause. So an `ftruncate` through a descriptor that has been read
   reports a failed commit of another file that its process has open, unless a write has done so. It does that once, and changes nothing.
@@ -74,3 +74,19 @@ A write that needs a request blocks during an outage, where it used to be buffer
 
 **Tests.** `TestBufferedWritesOutlastEndOfFreeQuota` has the three rows, and `TestBufferedWriteOutlastsQuotaUsedByOtherMount` the second on real processes. `TestBufferedWriteOutlastsQuotaAfterEndOfSession` is expected to fail.
 The tests that had used a lowered quota to make a commit fail now also end the session.
+`TestWriteWithoutReservationIsNotBuffered` asserts that a write without a reservation waits out an outage, and that a hole of 1 PiB is committed at once. With a reservation, two tests still write during their outage.
+
+## Two attempts at the rest
+
+A model built both and ran them in the simulator. Neither was kept.
+
+| Attempt | End of the session | Another client's truncate | Why not |
+| --- | --- | --- | --- |
+| The first write of each batch reserves the whole file | Lost | Kept | Past 256 MiB nothing is buffered: 100 small writes at 300 MiB took 100 commits instead of 1. |
+| The shard admits up to 256 MiB of growth in any commit that is marked as buffered | Kept | Kept | Any client can set the mark, so the quota limits nothing. `TestCommitTakesGrowthFromOwnReservation` failed. |
+
+## The reservation of an overwrite
+
+A descriptor's first write of one byte at 200 MiB reserves 200 MiB, even in a file of that size. That is what lets it outlast another client's truncate (`TestOverwriteOutlastsForeignTruncateAndFullQuota`).
+A reservation is made only while it leaves 1 GiB, so another client gets `ENOSPC` for it only if it uses that gigabyte before the release, 2 s after the commit. The quota counts reservations, as documented.
+Reserving from the last seen size would turn that temporary refusal into a loss, so it is unchanged.

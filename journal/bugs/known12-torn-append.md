@@ -27,3 +27,6 @@ So the first part [equals a whole call](../split-writes.md#appends-that-are-not-
 Keeping other clients out until the next part cannot last while the mount or the caller is stopped. Refusing every possible first part would refuse each untraced append of 256 bytes or more.
 
 **Test.** `TestUntracedCallsWorkUntilForeignChange/VectoredAppendDuringAppend` is expected to fail.
+
+**Failed attempt.** A model built the refusal of every possible first part, and ran it on a mount that could not trace its caller. The `writev` of 300 buffers got `EMSGSIZE` and changed nothing. So did a single `write`
+of 256 or 32,768 bytes with no other client, which 1509c7b3 serves. That would end appends through `sftp-server`, so it was not kept.

@@ -31,6 +31,15 @@ in the kernel, so the wait ends after 30 s. The refusal then lasts until the unl
 
 **Cost.** One read of `/proc` per such descriptor and request, at most 16 unlocked ones, and a scan of up to 128 descriptors per `opendir`. Those bounds are why a lock can be missed.
 
-**Remains, without a possible fix.** The kernel sends no request, so no daemon can make the `flock` call itself wait or fail. Effects outside the mount are not excluded.
+**Remains.** The kernel sends no request, so no daemon can make the `flock` call itself wait or fail. Effects outside the mount are not excluded.
 In Linux 6.12.124, `fuse_dir_operations` has no `flock` (`fs/fuse/dir.c:2201-2210`), so the call ends in `locks_lock_file_wait` (`fs/locks.c:2176-2181`). The only hook before that is a security module's (`:2168`).
 The mount could refuse the call by holding the local lock of every open directory itself (reasoned). But it cannot see a waiter to release it for, so `flock DIRECTORY COMMAND` would never run, even with one mount.
+
+**An attempt at that.** "It cannot see a waiter" was wrong: `/proc/locks` lists them. A model built a process per mount that held the directory's local lock. For a waiter it took the lock of a regular file, released the directory's, and waited to get that back.
+
+| One run, with a counter outside the mounts | Increments kept, of 40 | `flock -n` of a free directory fails, of 20 |
+| --- | --- | --- |
+| Today | 20 | 0 |
+| With the attempt | 40 | 20 |
+
+A call with `LOCK_NB` is never a waiter, so it can never succeed, even with one mount. That would break programs that work today, so the attempt was not kept.

@@ -95,3 +95,15 @@ Only the lease for each readable descriptor could cover these.
 In Linux 6.12.124, these paths compare the offset with the kernel's size and return 0 before any request: `fs/read_write.c:1555-1557` and `:1606` for `copy_file_range`, `mm/filemap.c:2934` for `sendfile`,
 and `fs/fuse/file.c:3081` for asynchronous reads. So a fix must raise that size before the other client's append returns. That is either the padding above, or a wait of each append for every mount with a readable descriptor.
 The wait must end for a stopped mount, whose callers then get the same wrong answer, because they need no reply from it.
+
+## An attempt with `fanotify`
+
+A model built a listener for `FAN_ACCESS_PERM` on the source, which refreshed the kernel's size before it answered. One run on Linux 7.3, after another mount's append:
+
+| Listener | `copy_file_range` | `sendfile` | `pread` |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 1.1 ms |
+| It allows the call | 0, because the count is already cut | It reaches the mount | 3.2 ms |
+| It denies the call if the size was stale | `EPERM` | `EPERM` | 2.1 ms |
+
+So a refusal is possible, but only with `CAP_SYS_ADMIN`, which the unit lacks. It was not kept. Each plain `read` raises the event too, and the event does not name the call. It also opens the file again, which would end the buffering of `--write-back`.

@@ -51,6 +51,9 @@ One trigger never reaches the mount. In Linux 6.12.124, each `mmap` of a file th
 A direct read dirties its destination only at its end (`fs/fuse/file.c:679` for FUSE). Neither step sends a request for a clean page, so the mount can neither prevent nor report that loss. Opening files without direct I/O would avoid
 this trigger, but would give up the coherence of `read`.
 
+A model confirmed that on Linux 7.3. While an untraced read had pinned a clean page, the mapped file's mount and its watchdog were stopped, and the file was mapped again. That call returned, and the data was lost
+after a successful `msync`, in 3 of 3 runs. With the same stop and no `mmap`, it was kept in 3 of 3. So no code of the mount runs at that loss.
+
 ## map2: a mapping of a busy file starved (partly fixed)
 
 **Symptom.** 100,000 random loads from 16 MiB beside another mount's appender did not end in 20 s, nor did two mounts' stores into separate halves of a file. Both took 0.2-0.3 s on 3236469.

@@ -38,9 +38,21 @@ and 69 bytes of another mount's acknowledged `pwrite` were zeros in the cluster.
 **Cost.** After another client's change, the first fault past the size from before a `chmod` or `ftruncate` waits for a probe. If that call is waiting for the page, the fault takes 1 s per attempt, and can get `SIGBUS`.
 
 **Tests.** `TestStoreBesideStalledRaiseOfSize` stalls the thread of `fchmod` at step 3. Without the fix, 5 of 6 cases had zeros in the file after a successful `msync`.
-`TestSetAttrCanZeroPagesFromTheOldSizeUntilItIsConfirmed`. The second part of the fix has only the counts above.
-
-**Left, by reading.** A read-only mapping can load those zeros until the same thread drops the page. A `READ` can limit the raise before the reply to `fallocate` too. That would take
-another client's truncate and then its extension, each followed by a fault, during that call.
+`TestSetAttrCanZeroPagesFromTheOldSizeUntilItIsConfirmed`. `TestKernelHasSizeOfSetAttrBeforeItsReply` covers the second part of the fix.
 
 **The checker** now names the wrong bytes, the operations that wrote the expected and the returned ones, and the last mutations of the longest order.
+
+## The other replies that erase cached bytes
+
+A model had left the first two rows by reading. Another reproduced them on real mounts with a stalled thread, and found the third when it looked for the same mistake.
+
+| Case | Before | Test |
+| --- | --- | --- |
+| A fault finds another client's truncate while the handler of `fallocate` waits for its page. That limits the raise, so the reply raises the size and zeroes the bytes that the other client has appended since. | A store elsewhere in the page committed the zeros. | `TestStoreBesideStalledExtension` |
+| A read-only mapping caches the page that a reply to `chmod` is about to zero. The thread then waits for an earlier page before it drops that one. | Loads returned zeros. | `TestLoadBesideStalledRaiseOfSize` |
+| Another client writes into a range that `PUNCH_HOLE` or `ZERO_RANGE` has committed, before the thread zeroes it in the cache. No size changes. | The mapping kept the zeros, which a store would commit. | `TestStoreBesideStalledZeroingOfRange` |
+
+**Fix.** No ceiling limits the raise before the reply to an extension. And the mount records the range that an unapplied reply can zero (`getZeroedRange`). After another client's change, a `READ` with a byte other than
+zero in that range waits until a probe has got the inode's lock, for every kind of mapping and for `sendfile`.
+
+**Cost.** Such a `READ` takes one more lookup and one probe, unless it is from the thread of the reply. If the holder of the lock is waiting for its page, an attempt takes 1 s and fails, which can give `SIGBUS`.

@@ -15,6 +15,7 @@
 - A `chmod` that began below level 3 reads the level again after it has applied, and announces itself before its reply.
 
 **Remains.** In that upgrade, a `chmod` stays unannounced if its leader fails between the two steps and its client does not send it again.
+`TestWriteClearsSetIDOfInterruptedChmodThatSpansUpgrade` shows that, and is expected to fail. A fix needs a fence in the namespace shard's log before any writer relies on a mode, which was not attempted.
 
 **Cost.** One request at the first write of a descriptor after a recovery, and of one that a client opens before its first session on a cluster that has ever been recovered. Below level 3, one more read of the cluster group per `chmod`.
 
