@@ -55,4 +55,15 @@ A model had left the first two rows by reading. Another reproduced them on real 
 **Fix.** No ceiling limits the raise before the reply to an extension. And the mount records the range that an unapplied reply can zero (`getZeroedRange`). After another client's change, a `READ` with a byte other than
 zero in that range waits until a probe has got the inode's lock, for every kind of mapping and for `sendfile`.
 
-**Cost.** Such a `READ` takes one more lookup and one probe, unless it is from the thread of the reply. If the holder of the lock is waiting for its page, an attempt takes 1 s and fails, which can give `SIGBUS`.
+If the reply's thread waits for that `READ`'s page instead, the page is served for loads only, and dropped once the reply is applied.
+
+| Failed attempt | Result |
+| --- | --- |
+| Refuse that `READ` after 1 s | A read-only mapping beside a loop of punches and another mount's writes into their range got `SIGBUS` within 6 s, and a punch took 4.9 s. |
+| Also wait for a truncate | Its thread waits for the page of each `READ` that it has held back. `TestMappingBesideChangesOfTail` logged refusals, and took 479 s. |
+
+**Cost.** Such a `READ` takes one more lookup and one probe, unless it is from the thread of the reply. It waits 20 ms for a thread that waits for its page, and otherwise up to 1 s. In that loop, the slowest
+call took 0.4 and 2.0 s in two runs, and 0.07 s in one before. If the thread gets no CPU for 1 s per attempt, the fault gives `SIGBUS`.
+
+**Remains (open).** Where the thread waits for the page, or the call is a truncate, a load can return the zeros until the page is dropped. They are not committed. The kernel zeroes the page as soon as the `READ`
+unlocks it, so the only alternative is the refusal above. `TestFaultThatBlocksZeroingOfRange` is expected to fail in some runs.

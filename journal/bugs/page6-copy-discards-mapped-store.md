@@ -14,6 +14,7 @@ successful reply, so a first fault during the copy makes the kernel repeat it. A
 | Evict the pages before the reply | A busy thread faults them in again before the reply is applied. |
 | `EXDEV` for every destination with `O_RDWR` | Go's `os.Create` has that flag, and the splice commits small parts. |
 
-**Cost.** A copy into a file with writable pages is not one commit, and has the limits of `sendfile`. After a copy, another thread's first fault on its pages takes a probe.
+**Cost.** A copy into a file with writable pages is not one commit, and has the limits of `sendfile`. After a copy, another thread's first fault on its pages takes a probe, unless the copy's thread is in another call.
+A first fault between the reply and the removal is refused, which can give `SIGBUS`.
 
-**Test.** `TestStoreBesideCopyIntoItsPage`. All three cases lost the store without the fix.
+**Test.** `TestStoreBesideCopyIntoItsPage`. All three cases lost the store without the fix. On real processes, a counter beside a loop of copies lost a store within its first 10 increments before, and none of 6,543 after.

@@ -73,8 +73,9 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 			return err
 		}
 		end = in.OffOut + uint64(byteCount)
-		destination.kernel.recordHole(zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.OffOut, end: end, discardsStores: true})
+		destination.kernel.recordHole(&zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.OffOut, end: end, discardsStores: true})
 		if target.cache.mayHaveWritablePages(destination) { // The first fault came during the copy, which the kernel now repeats.
+			destination.kernel.recordHole(nil)
 			return errMappedDestination
 		}
 		copiedBytes = uint32(byteCount)

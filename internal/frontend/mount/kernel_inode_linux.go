@@ -50,7 +50,8 @@ type kernelInode struct {
 	// pendingShrinks has the reports that can lower the size, until they have certainly been applied.
 	pendingShrinks []sizeReply
 	// pendingSetAttr is the last reply to SETATTR, until it has certainly been applied.
-	pendingSetAttr *sizeReply
+	pendingSetAttr    *sizeReply
+	isTruncatePending bool
 	// sizeBeforeSetAttr is the lowest size to which the kernel can have applied pendingSetAttr.
 	sizeBeforeSetAttr uint64
 	// pendingHole is the last reply to a FALLOCATE or COPY_FILE_RANGE that erases cached bytes, until it has certainly been applied.
@@ -388,7 +389,7 @@ func (k *kernelInode) recordSetAttr(origin requestOrigin, size uint64, reported 
 	}
 	k.sizes.add(sizeRange{size, size, reply.time})
 	k.pendingSetAttr, k.formerSizes, k.permissions = &reply, nil, reported
-	k.sizeBeforeSetAttr = k.sizes.getMinimum()
+	k.sizeBeforeSetAttr, k.isTruncatePending = k.sizes.getMinimum(), isTruncate
 	return size
 }
 

@@ -15,7 +15,7 @@ import (
 //   - Stores are committed only if no other client has changed the file since their page was read (mapped_write_linux.go).
 //   - After another client's change, a writable mapping gets no page that reaches past the kernel's size (page_read_linux.go).
 //   - While a file is open with O_RDWR, no page is cached that a recorded reply to SETATTR can remove (waitForStablePages).
-//   - No other client's bytes are cached where a recorded reply can zero them (page_zeroing_linux.go).
+//   - No store is committed from a page in which a recorded reply can zero another client's bytes (page_zeroing_linux.go).
 //   - Once stores are lost, the file is poisoned: no later one is committed (mappingTable.poisonFile).
 type pageCache struct {
 	// These are shared with the fileSystem.

@@ -26,6 +26,8 @@ type pageRead struct {
 	isWritable bool
 	// needsOwnership is set likewise if a mapping may store into them.
 	needsOwnership bool
+	// isLoadOnly is set by waitForZeroing if no store into the pages may be committed.
+	isLoadOnly bool
 	// pinCount is the number of leases that were acquired while it was pending.
 	pinCount int
 	// err is the failure to acquire one.

@@ -194,6 +194,9 @@ func (f *fileSystem) recordBaselines(ctx context.Context, file *node, read *page
 			return refusal
 		}
 	}
+	if read.isLoadOnly {
+		source.generation = 0
+	}
 	pages.recordRead(in.Offset, int(in.Size), data, source)
 	pages.limitBaselines(maxBaselines, func() {
 		f.synchronizeFile(file)

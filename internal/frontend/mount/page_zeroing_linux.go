@@ -6,12 +6,18 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/blindfs/blindfs/internal/base/periodic"
+	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // The thread that applies a reply to SETATTR or FALLOCATE zeroes a range of the cached pages in place. If another client has
-// written there since, loads would return those zeros, and a writeback would commit them. So such bytes are not cached until
+// written there since, loads would return those zeros, and a writeback would commit them. So a READ of such bytes waits until
 // the reply is known to be applied. A reply to COPY_FILE_RANGE discards every page that the copy touches, with all its stores.
+
+// pageLockTimeout is how long a READ waits for a thread that is in an uninterruptible sleep, as it is while it waits for that READ's page.
+const pageLockTimeout = 20 * time.Millisecond
 
 // zeroedRange has the offsets, from start to before end, that the thread of a reply can zero.
 type zeroedRange struct {
@@ -19,23 +25,26 @@ type zeroedRange struct {
 	start, end uint64
 	// discardsStores is set if the thread instead removes the pages of the range without a writeback.
 	discardsStores bool
+	// isEvicting is set while the handler drops the file's pages before its reply.
+	isEvicting bool
 }
 
-// recordHole precedes the reply to a FALLOCATE or COPY_FILE_RANGE.
-func (k *kernelInode) recordHole(hole zeroedRange) {
+// recordHole precedes the reply to a FALLOCATE or COPY_FILE_RANGE. hole is nil if that reply is an error after all.
+func (k *kernelInode) recordHole(hole *zeroedRange) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.pendingHole = &hole
+	k.pendingHole = hole
 }
 
 // getZeroedRange returns the range of the reply that may not have been applied. For SETATTR, that spans the sizes that the kernel can have.
+// It omits a truncate, whose thread waits for the page of every READ that it has held back.
 func (k *kernelInode) getZeroedRange() (zeroed zeroedRange) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.pendingHole != nil {
 		return *k.pendingHole
 	}
-	if reply := k.pendingSetAttr; reply != nil {
+	if reply := k.pendingSetAttr; reply != nil && !k.isTruncatePending {
 		zeroed = zeroedRange{requestOrigin: reply.requestOrigin, start: min(k.sizes.getMinimum(), k.sizeBeforeSetAttr), end: reply.size}
 		for _, size := range k.sizes {
 			if size.time >= reply.time {
@@ -66,16 +75,20 @@ func (c *pageCache) mayHaveWritablePages(file *node) bool {
 
 // finishZeroing precedes the reply to a FALLOCATE that zeroes hole. No READ in progress may have data from before its commit.
 func (f *fileSystem) finishZeroing(file *node, hole zeroedRange) {
-	if file.kernel.recordHole(hole); file.kernel.hasCachedPages.Load() {
+	evicted := hole
+	evicted.isEvicting = true
+	if file.kernel.recordHole(&evicted); file.kernel.hasCachedPages.Load() {
 		f.synchronizeFile(file)
 	}
+	file.kernel.recordHole(&hole)
 }
 
 // waitForZeroing returns nil once no recorded reply can zero another client's bytes in data, or discard stores into them.
-// data is the result of read, which the thread threadID has sent.
+// data is the result of read, which the thread threadID has sent. If the reply's thread waits for that READ, a refusal would
+// give SIGBUS, so the pages are served for loads only, and dropped once the reply is applied.
 func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageRead, threadID uint32, data []byte) error {
 	zeroed := file.kernel.getZeroedRange()
-	if zeroed.hasThread(threadID) || !zeroed.affectsRead(read, data) {
+	if read.isLoadOnly = false; zeroed.hasThread(threadID) || !zeroed.affectsRead(read, data) {
 		return nil
 	}
 	// This mount's own stores into a zeroed range follow the reply, or overlap its call. A write from their page could not wait for the probe.
@@ -88,9 +101,18 @@ func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageR
 			return err
 		}
 	}
-	for deadline := time.Now().Add(setAttrTimeout); zeroed.affectsRead(read, data); zeroed = file.kernel.getZeroedRange() {
-		if time.Now().After(deadline) { // The thread of the reply can be waiting for this page.
-			return read.refuseLastPage(fmt.Errorf("a concurrent call of thread %d can erase the cached bytes from offset %d to %d", zeroed.threadID, zeroed.start, zeroed.end))
+	for startTime := time.Now(); zeroed.affectsRead(read, data) && !zeroed.hasCopyReturned(); zeroed = file.kernel.getZeroedRange() {
+		state, elapsed := caller.ReadThreadState(zeroed.threadID), time.Since(startTime)
+		if zeroed.isEvicting || state == 'D' && elapsed > pageLockTimeout || elapsed > setAttrTimeout {
+			if zeroed.discardsStores || state == 'R' && !zeroed.isEvicting {
+				return read.refuseLastPage(fmt.Errorf("a concurrent call of thread %d can erase the cached bytes from offset %d to %d", zeroed.threadID, zeroed.start, zeroed.end))
+			}
+			read.isLoadOnly = true
+			go func() {
+				_ = f.resetKernelSize(f.lifetime, file) // After a failure, the pages are dropped without the wait.
+				f.kernel.InodeNotify(file.nodeID, int64(read.start), int64(read.end-read.start))
+			}()
+			return nil
 		}
 		go f.correctStaleSize(file) // It gets the inode's lock once the reply has been applied.
 		if err := periodic.Sleep(ctx, 4*probePollInterval); err != nil {
@@ -98,4 +120,15 @@ func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageR
 		}
 	}
 	return nil
+}
+
+// hasCopyReturned reports whether r is that of a copy whose thread is in another call. That call can hold the inode's lock, and wait for the READ.
+func (r zeroedRange) hasCopyReturned() bool {
+	if !r.discardsStores {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probePollInterval)
+	defer cancel()
+	call, isBlocked := caller.WaitForDataCall(ctx, r.threadID)
+	return isBlocked && call.Number != unix.SYS_COPY_FILE_RANGE || caller.HasExited(r.threadID)
 }

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -118,4 +120,41 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
 		f.requireStoreKeepsOtherBytes(mapping, expected, result)
 	})
+}
+
+// The thread of fallocate waits for the page of a fault, which can thus not wait for that thread.
+func TestFaultThatBlocksZeroingOfRange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	allowLoss(t, lostStores)
+	f := newFixture(t)
+	file, mapping := f.mapOnB("............", 12)
+	descriptor := int(file.Fd())
+	var threadID atomic.Int64
+	result := f.stallAfterReply(func() error {
+		threadID.Store(int64(unix.Gettid()))
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 4, 4)
+	}, func() bool { return readFile(t, f.onA("file"))[4] == 0 })
+	setStalled := controlStalledThread(t, int(threadID.Load()))
+	f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "rrrr", 4)
+	resume := f.pauseNodes(f.cluster.MetaNodes())
+	time.AfterFunc(100*time.Millisecond, func() { setStalled(false) })
+	time.AfterFunc(300*time.Millisecond, resume)
+	faultErr := unix.Madvise(mapping, unix.MADV_POPULATE_READ)
+	if errors.Is(faultErr, unix.EFAULT) { // The thread has had no CPU for seconds.
+		require.NoError(t, <-result)
+		return
+	}
+	require.NoError(t, faultErr)
+
+	expected := "X...rrrr...."
+	storeErr := catchFault(func() error { mapping[0] = 'X'; return nil })
+	require.NoError(t, <-result)
+	loadErr := checkLoad(mapping, 4, 'r')
+	knownbug.ExpectIntermittentFailure(t, "page5", func(t require.TestingT) { require.True(t, loadErr == nil || errors.Is(loadErr, errBus), "%v", loadErr) })
+	if err := errors.Join(storeErr, unix.Msync(mapping, unix.MS_SYNC)); err != nil {
+		require.True(t, isRefusedStore(err), "%v", err)
+		expected = "....rrrr...."
+	}
+	f.requireContents("file", expected)
 }

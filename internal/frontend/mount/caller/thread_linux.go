@@ -84,6 +84,14 @@ func parseThreadFlags(fields [][]byte) uint64 {
 	return flags
 }
 
+// ReadThreadState returns the letter that proc(5) gives for the state of a thread, or 0 if it is unknown.
+func ReadThreadState(threadID uint32) byte {
+	if state, _ := ReadStatusLine(threadID, "State"); state != "" {
+		return state[0]
+	}
+	return 0
+}
+
 // HasExited reports whether a thread is known to have exited.
 func HasExited(threadID uint32) bool {
 	return threadID != 0 && errors.Is(unix.Kill(int(threadID), 0), unix.ESRCH)
