@@ -17,16 +17,19 @@ import (
 
 // The tests of this file are not parallel, like those of stalled_setattr_linux_test.go.
 
-// requireStoreKeepsOtherBytes stores into mapping while a call has yet to send its result, and checks the file afterwards.
-// The store may get SIGBUS. Otherwise it must be the only difference from contents.
-func (f *fixture) requireStoreKeepsOtherBytes(mapping []byte, contents string, result <-chan error) {
-	expected := []byte(contents)
-	if catchFault(func() error { mapping[0] = 'X'; return nil }) == nil {
-		expected[0] = 'X'
-	}
+// storeBesideCall stores into mapping while a call has yet to send its result, and returns the refusal of that store, if any.
+// The file must then equal contents, apart from an accepted store.
+func (f *fixture) storeBesideCall(mapping []byte, contents string, result <-chan error) error {
+	allowLoss(f.T, lostStores)
+	err := catchFault(func() error { mapping[0] = 'X'; return nil })
 	require.NoError(f, <-result)
-	require.NoError(f, unix.Msync(mapping, unix.MS_SYNC))
-	f.requireContents("file", string(expected))
+	if err = errors.Join(err, unix.Msync(mapping, unix.MS_SYNC)); err == nil {
+		contents = "X" + contents[1:]
+	} else {
+		require.True(f, isRefusedStore(err), "%v", err)
+	}
+	f.requireContents("file", contents)
+	return err
 }
 
 // The thread of fallocate zeroes the range in the cached page when it applies the reply.
@@ -41,7 +44,7 @@ func TestStoreBesideStalledZeroingOfRange(t *testing.T) {
 			result := f.stallAfterReply(func() error { return unix.Fallocate(descriptor, mode, 4, 4) },
 				func() bool { return readFile(t, f.onA("file"))[4] == 0 })
 			f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "rrrr", 4)
-			f.requireStoreKeepsOtherBytes(mapping, "....rrrr....", result)
+			_ = f.storeBesideCall(mapping, "....rrrr....", result)
 		})
 	}
 }
@@ -79,7 +82,7 @@ func TestStoreBesideStalledExtension(t *testing.T) {
 	}
 	time.Sleep(50 * time.Millisecond)
 	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "rrrrrr")
-	f.requireStoreKeepsOtherBytes(mapping, "......rrrrrr", result)
+	_ = f.storeBesideCall(mapping, "......rrrrrr", result)
 }
 
 // After a successful reply, the thread of copy_file_range discards each page that the copy touches, even if it is dirty.
@@ -112,13 +115,13 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			time.AfterFunc(300*time.Millisecond, resume)
 			// Unlike a store, this blocks no garbage collection if it has to wait for the storage servers.
 			require.NoError(f, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
-			f.requireStoreKeepsOtherBytes(mapping, expected, result)
+			require.NoError(f, f.storeBesideCall(mapping, expected, result))
 		})
 	}
 	root.runCase("FirstFaultAfterReply", func(f *fixture) {
 		mapping, copyRange := prepareCopy(f)
 		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
-		f.requireStoreKeepsOtherBytes(mapping, expected, result)
+		_ = f.storeBesideCall(mapping, expected, result)
 	})
 }
 
