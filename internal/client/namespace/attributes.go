@@ -84,7 +84,26 @@ type AttributeChange struct {
 	BirthTime     *time.Time
 	DOSAttributes *uint32
 	DOSChangeTime *time.Time
-	clearsSetID   bool
+	// The remaining fields change some bits of what the inode has when the change applies. IsReadOnly is as in ApplyReadOnly.
+	IsReadOnly           *bool
+	ClearedDOSAttributes uint32
+	clearsSetID          bool
+}
+
+// isRelative reports whether the result of change depends on the attributes that it replaces.
+func (change AttributeChange) isRelative() bool {
+	return change.IsReadOnly != nil || change.ClearedDOSAttributes != 0 || change.clearsSetID
+}
+
+// ApplyReadOnly returns mode with the read-only attribute of Windows, which is the lack of the owner's write permission.
+func ApplyReadOnly(mode fs.FileMode, isReadOnly bool) fs.FileMode {
+	switch {
+	case !isReadOnly:
+		return mode | 0o200
+	case mode&0o200 != 0:
+		return mode &^ 0o222
+	}
+	return mode
 }
 
 func getInodeType(mode fs.FileMode) wire.Inode_Type {
@@ -258,7 +277,7 @@ func (t *Tree) SetAttributes(ctx context.Context, id format.FileID, change Attri
 		if err != nil {
 			return err
 		}
-		if start != nil && !change.clearsSetID && change.isOverwrittenIn(opened, *start) {
+		if start != nil && !change.isRelative() && change.isOverwrittenIn(opened, *start) {
 			reply = view
 			return nil
 		}
@@ -294,6 +313,9 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	if change.Mode != nil {
 		attributes.Mode = uint32(fs.FileMode(attributes.Mode).Type() | *change.Mode&permissionBits)
 	}
+	if change.IsReadOnly != nil {
+		attributes.Mode = uint32(ApplyReadOnly(fs.FileMode(attributes.Mode), *change.IsReadOnly))
+	}
 	if change.clearsSetID {
 		attributes.Mode = uint32(RemoveSetID(fs.FileMode(attributes.Mode)))
 	}
@@ -309,6 +331,7 @@ func (change AttributeChange) applyTo(opened openedInode) {
 	if change.DOSAttributes != nil {
 		attributes.DosAttributes = *change.DOSAttributes
 	}
+	attributes.DosAttributes &^= change.ClearedDOSAttributes
 	if attributes.DosChangeTime, attributes.DosChangeGeneration = nil, 0; change.DOSChangeTime != nil {
 		attributes.DosChangeTime, attributes.DosChangeGeneration = encodeTime(*change.DOSChangeTime), version.generation
 	}

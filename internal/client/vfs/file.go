@@ -306,6 +306,19 @@ func (f *File) Truncate(size int64) (err error) {
 	return f.tree.Truncate(f.ctx, f.id, size)
 }
 
+// Shrink truncates a file that is longer than size. It fails with [errcode.Conflict] if the file changes during the call.
+func (f *File) Shrink(size int64) (err error) {
+	defer wrapPathError(f.ctx, "truncate", f.path, &err)
+	if err := f.checkWritable(); err != nil {
+		return err
+	}
+	info, err := f.tree.StatContent(f.ctx, f.id)
+	if err != nil || info.Size <= size {
+		return err
+	}
+	return f.tree.CommitIfUnchanged(f.ctx, f.id, content.Batch{content.NewTruncate(size)}, info.GetPlaintextGeneration())
+}
+
 // PunchHole replaces length bytes at offset with zeros, and keeps the size of the file.
 func (f *File) PunchHole(offset, length int64) (err error) {
 	defer wrapPathError(f.ctx, "punch", f.path, &err)

@@ -20,6 +20,9 @@ import (
 // AppendOffset as the offset of a write selects the end of the file.
 const AppendOffset = math.MaxUint64
 
+// maxShrinkAttempts bounds the attempts of SetAllocationSize beside another writer.
+const maxShrinkAttempts = 16
+
 // Handle is an open file, directory or named stream. It is safe for concurrent use.
 type Handle struct {
 	// overwriteTime is zero unless the open has overwritten the file.
@@ -66,6 +69,8 @@ type contents interface {
 	writeAt(ctx context.Context, data []byte, offset int64, guard writeGuard) error
 	append(ctx context.Context, data []byte, guard writeGuard) error
 	truncate(ctx context.Context, size int64) error
+	// shrink is truncate for contents that are longer than size.
+	shrink(ctx context.Context, size int64) error
 	sync(ctx context.Context) error
 	close() error
 }
@@ -99,6 +104,15 @@ func (c fileContents) append(ctx context.Context, data []byte, guard writeGuard)
 
 func (c fileContents) truncate(ctx context.Context, size int64) error {
 	return c.file.WithContext(ctx).Truncate(size)
+}
+
+func (c fileContents) shrink(ctx context.Context, size int64) error {
+	for range maxShrinkAttempts {
+		if err := c.file.WithContext(ctx).Shrink(size); !errors.Is(err, errcode.Conflict) {
+			return err
+		}
+	}
+	return ntstatus.SharingViolation
 }
 
 func (c fileContents) sync(ctx context.Context) error { return c.file.WithContext(ctx).Sync() }
@@ -207,13 +221,7 @@ func (h *Handle) SetAllocationSize(ctx context.Context, size int64) error {
 	if h.isDirectory || size < 0 {
 		return ntstatus.InvalidParameter
 	}
-	return h.changeContents(ctx, WriteData, func(n *node) error {
-		info, err := h.fetchInfo(ctx, n)
-		if err != nil || info.Size <= size {
-			return err
-		}
-		return h.contents.truncate(ctx, size)
-	})
+	return h.changeContents(ctx, WriteData, func(*node) error { return h.contents.shrink(ctx, size) })
 }
 
 func (h *Handle) changeContents(ctx context.Context, rights Access, change func(*node) error) error {

@@ -67,10 +67,8 @@ func getAttributes(info namespace.Info) Attributes {
 // newAttributeChange returns the change that gives attributes to an inode with mode.
 func newAttributeChange(mode fs.FileMode, attributes Attributes) (change namespace.AttributeChange) {
 	if mode.IsRegular() {
-		if isReadOnly := attributes&ReadOnly != 0; isReadOnly && mode&0o200 != 0 {
-			change.Mode = new(mode &^ 0o222)
-		} else if !isReadOnly && mode&0o200 == 0 {
-			change.Mode = new(mode | 0o200)
+		if isReadOnly := attributes&ReadOnly != 0; namespace.ApplyReadOnly(mode, isReadOnly) != mode {
+			change.IsReadOnly = &isReadOnly
 		}
 		attributes &^= ReadOnly
 	}
@@ -195,10 +193,8 @@ func (h *Handle) setArchive(ctx context.Context, n *node) error {
 	if !h.lacksArchive.Load() {
 		return nil
 	}
-	inode, err := n.inodes.Stat(ctx, n.id)
-	if err == nil {
-		_, err = n.inodes.SetAttributes(ctx, n.id, newAttributeChange(inode.Mode, getAttributes(inode)|Archive))
-	}
+	// The stored attributes are the differences from getDefaultAttributes.
+	_, err := n.inodes.SetAttributes(ctx, n.id, namespace.AttributeChange{ClearedDOSAttributes: uint32(Archive)})
 	if err == nil {
 		h.lacksArchive.Store(false)
 	}

@@ -323,7 +323,10 @@ func (v *volume) useDirectoryNode(ctx context.Context, id format.FileID, read fu
 
 func newInode(mode fs.FileMode, attributes Attributes) namespace.NewInode {
 	change := newAttributeChange(mode, attributes)
-	inode := vfs.NewOwnedInode(mode.Type(), *cmp.Or(change.Mode, &mode))
+	if change.IsReadOnly != nil {
+		mode = namespace.ApplyReadOnly(mode, *change.IsReadOnly)
+	}
+	inode := vfs.NewOwnedInode(mode.Type(), mode)
 	inode.DOSAttributes = *change.DOSAttributes
 	return inode
 }

@@ -169,5 +169,9 @@ func (s streamContents) truncate(ctx context.Context, size int64) error {
 	return s.editValue(ctx, nil, writeGuard{}, func(int64) (int64, int64) { return size, 0 })
 }
 
+func (s streamContents) shrink(ctx context.Context, size int64) error {
+	return s.editValue(ctx, nil, writeGuard{}, func(oldSize int64) (int64, int64) { return min(oldSize, size), 0 })
+}
+
 func (streamContents) sync(context.Context) error { return nil }
 func (streamContents) close() error               { return nil }
