@@ -15,4 +15,4 @@ Found by a model testing the first fix of [site4](site4-mirror-stops-trash-evict
 | Let the file's shard decide by the time of its trash mark | Marks of earlier releases have no such time. The volume's shard knows each snapshot's names exactly. |
 | Apply the rule to visible snapshots too | `df` and the eviction count by the newest snapshot that lacks an inode. Counting by names needs two bounds for each file, and a change of the stored sums. |
 
-The old version of a save in place can still be evicted without effect while a snapshot shares it, as [the limits](../../docs/trash.md#saves-in-place) say.
+A member's snapshot still retains that trash ([site40](site40-mirrored-snapshot-retains-trash.md)). The old version of a save in place can still be evicted without effect while a snapshot shares it, as [the limits](../../docs/trash.md#saves-in-place) say.

@@ -278,3 +278,27 @@ func TestRoundEvictsTrashOfFormerPrimary(t *testing.T) {
 		p.checkBlocks(east)
 	})
 }
+
+func TestRoundEvictsTrashOfFormerPrimaryBesideMirroredSnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const fileCount = 12
+	simcluster.Run(t, smallStorageOptions, func(t *testing.T, east *simcluster.Cluster) {
+		p := &pair{t: t, east: east, west: simcluster.Start(t, simcluster.Options{Primary: east}), isFailback: true}
+		ctx, volume := t.Context(), p.openDefault(east)
+		require.NoError(t, putFiles(t, volume, "/old", fileCount))
+		trashFiles(t, volume, "/old", fileCount)
+		p.switchSites(east, p.west)
+		require.NoError(t, p.openDefault(p.west).CreateSnapshot(ctx, "monday"))
+		p.mirrorOnce(p.west, east)
+		require.NoError(t, putFiles(t, p.openDefault(p.west), "/new", fileCount))
+
+		writeTime, m := time.Now(), p.startMirror(p.west, east, mirror.Options{})
+		time.Sleep(time.Minute)
+		require.NoError(t, m.stop())
+		volumes, err := mirror.ListVolumes(ctx, p.dialOperator(east))
+		require.NoError(t, err)
+		require.Len(t, volumes, 1)
+		knownbug.ExpectFailure(t, "site40", func(t require.TestingT) { require.Greater(t, volumes[0].InstantNs, writeTime.UnixNano()) })
+	})
+}
