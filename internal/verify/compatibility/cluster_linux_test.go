@@ -14,6 +14,8 @@ import (
 	"github.com/blindfs/blindfs/internal/admin/deployment"
 	"github.com/blindfs/blindfs/internal/admin/devcluster"
 	"github.com/blindfs/blindfs/internal/admin/devcluster/devclustertest"
+	"github.com/blindfs/blindfs/internal/client"
+	"github.com/blindfs/blindfs/internal/client/config"
 )
 
 // Each member's configuration is NAME.toml in the cluster's directory.
@@ -83,10 +85,32 @@ func (c testCluster) addReader(member, volume string) {
 }
 
 func (c testCluster) withVolume(member string, use func(*blindfs.Volume)) {
-	client, err := blindfs.Connect(c.t.Context(), c.getConfigPath(member))
+	c.withNamedVolume(member, volumeName, use)
+}
+
+func (c testCluster) withNamedVolume(member, name string, use func(*blindfs.Volume)) {
+	connected, err := blindfs.Connect(c.t.Context(), c.getConfigPath(member))
 	require.NoError(c.t, err)
-	defer client.Close()
-	volume, err := client.Volume(c.t.Context(), volumeName)
+	defer connected.Close()
+	volume, err := connected.Volume(c.t.Context(), name)
 	require.NoError(c.t, err)
 	use(volume)
+}
+
+// connectInternalClient returns a client that outlasts the cluster, so it never releases its leases, locks or reservations.
+func (c testCluster) connectInternalClient() *client.Client {
+	file, err := config.Load(c.getConfigPath(administrator))
+	require.NoError(c.t, err)
+	clientConfig, err := file.ClientConfig()
+	require.NoError(c.t, err)
+	connected, err := client.Dial(c.t.Context(), clientConfig)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connected.Close() })
+	return connected
+}
+
+func (c testCluster) openInternalVolume(name string) *client.Volume {
+	volume, err := c.connectInternalClient().OpenVolume(c.t.Context(), name)
+	require.NoError(c.t, err)
+	return volume
 }

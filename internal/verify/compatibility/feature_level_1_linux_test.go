@@ -49,6 +49,7 @@ func startWithUnconfirmedRestore(t *testing.T, directory string) testCluster {
 
 	eraseCluster(t, directory)
 	cluster = startCluster(t, directory)
+	writeAbandonedRestore(t, cluster, backupPath)
 	cluster.run(administrator, "", "backup", "restore", backupPath)
 	return cluster
 }

@@ -21,8 +21,8 @@ import (
 // primary cluster and its standby, because a mirror's snapshots would change the block counts of the other archive.
 
 const (
-	sitesArchive             = "format-1-level-3-sites"
-	primarySite, standbySite = "east", "west"
+	level3SitesArchive, level4SitesArchive = "format-1-level-3-sites", "format-1-level-4-sites"
+	primarySite, standbySite               = "east", "west"
 
 	// These are configurations of devices. The partner has replaced disabledDevice, and all four people are in groupName.
 	partner, disabledDevice, associate, walledPerson, leaver = "ada-2", "ada", "ben", "cy", "dee"
@@ -98,7 +98,7 @@ func mirrorChanges(t *testing.T, primary, standby testCluster) {
 	require.Error(t, mirror.Wait())
 }
 
-// TestWriteSitesArchive is TestWriteArchive for sitesArchive.
+// TestWriteSitesArchive is TestWriteArchive for a pair of sites.
 func TestWriteSitesArchive(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	directory := t.TempDir()
@@ -107,12 +107,13 @@ func TestWriteSitesArchive(t *testing.T) {
 	standbyOptions.Directory, standbyOptions.PrimaryDirectory = filepath.Join(directory, standbySite), primaryOptions.Directory
 	primary, standby := testCluster{devclustertest.Start(t, primaryOptions), t}, testCluster{devclustertest.Start(t, standbyOptions), t}
 	writePeopleAndVolumes(primary)
-	mirrorChanges(t, primary, standby)
+	writeSwitchedSites(t, primary, standby)
 	require.NoError(t, primary.Down())
 	require.NoError(t, standby.Down())
 
 	primary, standby = startSites(t, directory)
 	removeMembers(primary)
+	primary.run(administrator, "", "snapshot", "delete", deletedSnapshot, "--yes", "--volume", switchedVolume)
 	primary.run(administrator, "", "backup", "create", "--people", "people.backup")
 	primary.run(administrator, "", "backup", "create", "group:"+groupName, groupName+".backup")
 	for _, volume := range []string{groupVolume, walledVolume, caselessVolume} {
@@ -122,7 +123,7 @@ func TestWriteSitesArchive(t *testing.T) {
 	for _, cluster := range []testCluster{primary, standby} {
 		killAndPrepare(t, cluster)
 	}
-	writeArchive(t, directory, selectOutputPath(t, sitesArchive))
+	writeArchive(t, directory, selectOutputPath(t, getCurrentArchiveName()+"-sites"))
 }
 
 func startSites(t *testing.T, directory string) (primary, standby testCluster) {
@@ -149,9 +150,19 @@ func checkCaselessVolume(t *testing.T, cluster testCluster) {
 	require.Equal(t, storedName+"\n", cluster.run(administrator, "", "ls", caselessVolume+":/"))
 }
 
+func forEachSitesArchive(t *testing.T, test func(t *testing.T, directory string)) {
+	for _, name := range []string{level3SitesArchive, level4SitesArchive} {
+		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
+	}
+}
+
 func TestFeatureLevel3RecordsOpen(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	primary, standby := startSites(t, extractArchive(t, sitesArchive))
+	forEachSitesArchive(t, checkFeatureLevel3Records)
+}
+
+func checkFeatureLevel3Records(t *testing.T, directory string) {
+	primary, standby := startSites(t, directory)
 	records := primary.run(administrator, "", "audit", "files", "--volume", groupVolume)
 	require.Regexp(t, leaver+` +create +/brief\n`, records)
 	require.Regexp(t, associate+` +remove +/closed/notes\n`, records)
@@ -176,7 +187,10 @@ func TestFeatureLevel3RecordsOpen(t *testing.T) {
 
 func TestStoredStandbyIsPromoted(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	directory := extractArchive(t, sitesArchive)
+	forEachSitesArchive(t, checkPromotion)
+}
+
+func checkPromotion(t *testing.T, directory string) {
 	standby := startCluster(t, filepath.Join(directory, standbySite))
 	standby.run(administrator, "", "mirror", "promote", "--yes")
 	standby.run(administrator, "", "mirror", "confirm", "--yes")
@@ -205,7 +219,11 @@ func moveDevices(t *testing.T, primary, standby testCluster) {
 
 func TestFeatureLevel3BackupsRestore(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	directory := filepath.Join(extractArchive(t, sitesArchive), primarySite)
+	forEachSitesArchive(t, checkPrimaryBackups)
+}
+
+func checkPrimaryBackups(t *testing.T, sitesDirectory string) {
+	directory := filepath.Join(sitesDirectory, primarySite)
 	eraseCluster(t, directory)
 	cluster := startCluster(t, directory)
 	for _, name := range []string{"people", groupName, groupVolume, walledVolume, caselessVolume} {

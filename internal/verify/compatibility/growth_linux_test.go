@@ -11,9 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/blindfs/blindfs/internal/admin/deployment"
-	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
-	"github.com/blindfs/blindfs/internal/client/config"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/server/kv"
@@ -46,23 +44,9 @@ func addShards(cluster testCluster) {
 	cluster.run(administrator, "", "status", "--wait")
 }
 
-// openDefaultVolume returns a volume whose client outlasts the cluster, so it never releases its read leases.
-func openDefaultVolume(t *testing.T, cluster testCluster) *client.Volume {
-	file, err := config.Load(cluster.getConfigPath(administrator))
-	require.NoError(t, err)
-	clientConfig, err := file.ClientConfig()
-	require.NoError(t, err)
-	connected, err := client.Dial(t.Context(), clientConfig)
-	require.NoError(t, err)
-	t.Cleanup(func() { connected.Close() })
-	volume, err := connected.OpenVolume(t.Context(), "default")
-	require.NoError(t, err)
-	return volume
-}
-
 // writeLeasedFiles returns the function that makes the overwrite.
 func writeLeasedFiles(t *testing.T, cluster testCluster) (overwritePage func()) {
-	volume := openDefaultVolume(t, cluster)
+	volume := cluster.openInternalVolume("default")
 	clienttest.EnableReadLeases(volume)
 	leased := clienttest.CreateInode(t, volume, format.RootID, leasedName, namespace.NewInode{Mode: 0o600, Data: []byte(leasedText)})
 	clienttest.ReadFile(t, volume, leased.ID)
@@ -89,26 +73,17 @@ func TestGrownClusterOpens(t *testing.T) {
 	require.Equal(t, leasedText+overwriteText, cluster.run(administrator, "", "cat", "/renamed"))
 }
 
-// checkShardRecords shows that the archive has the records that it is meant to have.
-func checkShardRecords(t *testing.T, directory string) {
-	const pagePrefix, stripeKeySize, leasePrefix = 0x11, 36, 0x53
-	var stripeCount, leaseCount, addedShardPageCount int
+// visitStoredKeys reads the metadata databases of a stopped cluster.
+func visitStoredKeys(t *testing.T, directory string, visit func(group uint32, key []byte)) {
 	paths, err := filepath.Glob(filepath.Join(deployment.GetNodeDirectory(directory, "meta-*"), deployment.DataDirectoryName, "state"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		database, err := kv.Open(vfs.Default, path, kv.Options{MemoryBytes: 1 << 20})
 		require.NoError(t, err)
-		for shard := uint32(1); shard <= shardCount; shard++ {
-			require.NoError(t, database.Store(shard).View(func(reader kv.Reader) error {
+		for group := range uint32(shardCount + 1) {
+			require.NoError(t, database.Store(group).View(func(reader kv.Reader) error {
 				reader.Scan(nil, nil, func(key, _ []byte) bool {
-					switch {
-					case key[0] == leasePrefix:
-						leaseCount++
-					case key[0] == pagePrefix && len(key) == stripeKeySize:
-						stripeCount++
-					case key[0] == pagePrefix && shard > initialShardCount:
-						addedShardPageCount++
-					}
+					visit(group, key)
 					return true
 				})
 				return nil
@@ -116,6 +91,23 @@ func checkShardRecords(t *testing.T, directory string) {
 		}
 		require.NoError(t, database.Close())
 	}
+}
+
+// checkShardRecords shows that the archive has the records that it is meant to have.
+func checkShardRecords(t *testing.T, directory string) {
+	const pagePrefix, stripeKeySize, leasePrefix = 0x11, 36, 0x53
+	var stripeCount, leaseCount, addedShardPageCount int
+	visitStoredKeys(t, directory, func(group uint32, key []byte) {
+		switch {
+		case group == format.ClusterGroup:
+		case key[0] == leasePrefix:
+			leaseCount++
+		case key[0] == pagePrefix && len(key) == stripeKeySize:
+			stripeCount++
+		case key[0] == pagePrefix && group > initialShardCount:
+			addedShardPageCount++
+		}
+	})
 	require.NotZero(t, stripeCount, "stripe records")
 	require.NotZero(t, leaseCount, "read leases")
 	require.NotZero(t, addedShardPageCount, "pages in added shards")

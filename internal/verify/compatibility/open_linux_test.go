@@ -30,13 +30,14 @@ const (
 	featureLevel3Archive = "format-1-level-3"
 	// fourthReleaseArchive has feature level 3 too. That release's final commit wrote it.
 	fourthReleaseArchive = "format-1-level-3-final"
+	featureLevel4Archive = "format-1-level-4"
 )
 
 func getArchivePath(name string) string { return "testdata/" + name + ".tar.gz" }
 
 // forEachArchive runs test on a new copy of the stored cluster oldestName, and of each later one.
 func forEachArchive(t *testing.T, oldestName string, test func(t *testing.T, directory string)) {
-	names := []string{format1Archive, featureLevel1Archive, featureLevel2Archive, thirdReleaseArchive, featureLevel3Archive, fourthReleaseArchive}
+	names := []string{format1Archive, featureLevel1Archive, featureLevel2Archive, thirdReleaseArchive, featureLevel3Archive, fourthReleaseArchive, featureLevel4Archive}
 	for _, name := range names[slices.Index(names, oldestName):] {
 		t.Run(name, func(t *testing.T) { test(t, extractArchive(t, name)) })
 	}

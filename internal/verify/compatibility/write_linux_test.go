@@ -40,6 +40,7 @@ func TestWriteArchive(t *testing.T) {
 	cluster.addReader(revokedMember, volumeName)
 	cluster.withVolume(administrator, func(volume *blindfs.Volume) { writeContents(t, volume, 1) })
 	writeHeldSnapshot(cluster)
+	writeLevel4Volume(t, cluster, level4Volumes[0])
 	require.NoError(t, cluster.Down())
 
 	cluster = startCluster(t, directory)
@@ -50,8 +51,13 @@ func TestWriteArchive(t *testing.T) {
 	writeLatestSnapshot(cluster)
 	writeDeletedVolume(t, cluster)
 	cluster.run(administrator, "", "backup", "create", volumeName, backupName)
+	writeLevel4Volume(t, cluster, level4Volumes[1])
 	killAndPrepare(t, cluster)
-	writeArchive(t, directory, selectOutputPath(t, fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel)))
+	writeArchive(t, directory, selectOutputPath(t, getCurrentArchiveName()))
+}
+
+func getCurrentArchiveName() string {
+	return fmt.Sprintf("format-%d-level-%d", format.Version, format.CurrentFeatureLevel)
 }
 
 func selectOutputPath(t *testing.T, name string) string {
