@@ -20,3 +20,7 @@
 
 **A related limit.** A client alone works at a round trip of 2 s on real processes. With 1.5 s between *all* nodes, in virtual time, leaders stay and clients connect, but the first creation of a file fails after its timeout.
 It takes about 18 round trips at 600 ms. At 2 s, servers also failed to read access rights within the 5 s of their lease. No fix was tried (rtt1).
+
+**Still open.** A later run of the finder's script, on a busy machine, had its last election 14 s after the kill, and yet 7 of 1,429 calls timed out; its control passed. The fourth release was not run.
+In virtual time, with six shards and a round trip of 1.8 s, the longest call after a crash took 11 to 18 s in 16 of 18 runs, 28 s in one, and timed out in one. The cause of those two was not traced, and no fix was tried.
+`TestCallsOutlastFailoverBetweenDistantServers` is expected to fail in some runs.

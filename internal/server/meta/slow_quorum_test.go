@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/metaclient"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
@@ -106,5 +108,30 @@ func TestFileIsCreatedWhileAllLinksAreSlow(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err := volume.Create(t.Context(), format.RootID, "file", namespace.NewInode{Data: []byte("contents")})
 		knownbug.ExpectFailure(t, "rtt1", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestCallsOutlastFailoverBetweenDistantServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const shardCount = 6
+	simcluster.Run(t, simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.ShardCount = shardCount }}, func(t *testing.T, cluster *simcluster.Cluster) {
+		volume := cluster.OpenVolume("client")
+		files := createNumberedFiles(t, volume, 16*shardCount, shardCount)
+		for _, delay := range []time.Duration{80 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond, 650 * time.Millisecond, 900 * time.Millisecond} {
+			for index, first := range cluster.Meta {
+				for _, second := range cluster.Meta[:index] {
+					cluster.Net.SetLinkFaults(first.Name, second.Name, simnet.Faults{MinDelay: delay, MaxDelay: delay})
+				}
+			}
+			time.Sleep(6 * time.Second)
+		}
+		time.Sleep(20 * time.Second)
+		cluster.Meta[0].Crash()
+		var calls errgroup.Group
+		for _, file := range files {
+			calls.Go(func() error { return volume.Truncate(t.Context(), file, 100) })
+		}
+		err := calls.Wait()
+		knownbug.ExpectIntermittentFailure(t, "distant1", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -223,5 +224,17 @@ func TestIsolatedClientFindsServersAtReusedAddresses(t *testing.T) {
 		require.NoError(t, err)
 		_, err = laptop.RefreshCluster(t.Context())
 		knownbug.ExpectFailure(t, "peer4", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestEmptyDiskThatKnowsNoPeerRejoinsOrNamesRemedy(t *testing.T) {
+	runReplacedPeersScenario(t, func(s *replacedPeersScenario) {
+		restartOnEmptyDisks(s.founder)
+		time.Sleep(20 * time.Second)
+		s.requireService()
+		status := getConsensusStatus(s.founder)
+		knownbug.ExpectFailure(t, "peer5", func(t require.TestingT) {
+			require.True(t, status.CaughtUp || strings.Contains(status.RejoinBlocker, "added = true"), status.RejoinBlocker)
+		})
 	})
 }
