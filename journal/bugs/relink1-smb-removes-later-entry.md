@@ -8,7 +8,7 @@
 
 **Fix.** A removal or rename requires the change index at which the handle last confirmed its entry. After any other change of the inode, the handle reads the history (`confirmLink`).
 
-**Cost.** If the file's attributes or names have changed since the open, its first rename or removal takes one refused commit and about four lookups more. A handle that has missed over 16 changes of other hard links is refused even if its own is intact.
+**Cost.** If the file's attributes or names have changed since the open, its first rename or removal takes one refused commit and about four lookups more. A handle that has missed over 16 changes of other hard links is refused even if its own is intact (relink2, found by a model that tested this fix). That stays, because the history cannot tell that case from a relink.
 
 **Limit.** Continuous changes of attributes would starve such a call. So its fourth attempt requires only the inode, directly after a check of the history. Both steps of the relink would have to fall into that round trip.
 

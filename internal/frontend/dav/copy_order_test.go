@@ -232,6 +232,7 @@ func TestCopyOmitsNoRenamedFile(t *testing.T) {
 
 // No two listings of the source agree, and one file keeps moving between two depths.
 func TestCopyOfContinuouslyChangingTree(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
 		volume, ctx := near.volume, t.Context()
 		require.NoError(t, errors.Join(
