@@ -32,7 +32,8 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 		destination.kernel.recordExclusiveLock()
 		destination.kernel.takeAnnouncement(in.Pid)
 		defer func() { target.finishExtension(destination, end) }()
-		if target.cache.mayHaveWritablePages(destination) {
+		opened := f.handles.get(in.FhIn)
+		if target.cache.mayHaveWritablePages(destination) && target.cache.mappings.hasStoringHandle(destination.id) && !f.refusesSplice(source, opened) {
 			return errMappedDestination
 		}
 		if err := target.cache.stores.waitForFile(ctx, destination.id); err != nil {
@@ -42,7 +43,6 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 			return err
 		}
 		defer f.copySlots.Release(1)
-		opened := f.handles.get(in.FhIn)
 		progress := continueCopy(opened.copyProgress.Load(), in.OffIn)
 		defer opened.copyProgress.Store(&progress)
 		if progress.mayRefuseCall() && isOutpaced(source, in) || !progress.hasCopied && f.handles.hasAppender(source.id, opened) && isCopyToEnd(ctx, source, in) {
@@ -74,9 +74,10 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 		}
 		end = in.OffOut + uint64(byteCount)
 		destination.kernel.recordHole(&zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.OffOut, end: end, discardsStores: true})
-		if target.cache.mayHaveWritablePages(destination) { // The first fault came during the copy, which the kernel now repeats.
+		if target.cache.mayHaveWritablePages(destination) {
+			// The evicted pages are requested again at once, and a refusal would give SIGBUS. A store that follows is lost: see page6.
 			destination.kernel.recordHole(nil)
-			return errMappedDestination
+			target.synchronizeFile(destination)
 		}
 		copiedBytes = uint32(byteCount)
 		progress.recordCall(byteCount, isOutpaced(source, in))

@@ -29,7 +29,7 @@ type zeroedRange struct {
 	isEvicting bool
 }
 
-// recordHole precedes the reply to a FALLOCATE or COPY_FILE_RANGE. hole is nil if that reply is an error after all.
+// recordHole precedes the reply to a FALLOCATE or COPY_FILE_RANGE. hole is nil if no READ may wait for that reply.
 func (k *kernelInode) recordHole(hole *zeroedRange) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

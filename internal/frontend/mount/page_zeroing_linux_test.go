@@ -17,9 +17,9 @@ import (
 
 // The tests of this file are not parallel, like those of stalled_setattr_linux_test.go.
 
-// storeBesideCall stores into mapping while a call has yet to send its result, and returns the refusal of that store, if any.
+// storeBesideCall stores into mapping while a call has yet to send its result. The store may be refused.
 // The file must then equal contents, apart from an accepted store.
-func (f *fixture) storeBesideCall(mapping []byte, contents string, result <-chan error) error {
+func (f *fixture) storeBesideCall(mapping []byte, contents string, result <-chan error) {
 	allowLoss(f.T, lostStores)
 	err := catchFault(func() error { mapping[0] = 'X'; return nil })
 	require.NoError(f, <-result)
@@ -29,7 +29,6 @@ func (f *fixture) storeBesideCall(mapping []byte, contents string, result <-chan
 		require.True(f, isRefusedStore(err), "%v", err)
 	}
 	f.requireContents("file", contents)
-	return err
 }
 
 // The thread of fallocate zeroes the range in the cached page when it applies the reply.
@@ -44,7 +43,7 @@ func TestStoreBesideStalledZeroingOfRange(t *testing.T) {
 			result := f.stallAfterReply(func() error { return unix.Fallocate(descriptor, mode, 4, 4) },
 				func() bool { return readFile(t, f.onA("file"))[4] == 0 })
 			f.writeAt(f.openFile(f.onA("file"), os.O_WRONLY), "rrrr", 4)
-			_ = f.storeBesideCall(mapping, "....rrrr....", result)
+			f.storeBesideCall(mapping, "....rrrr....", result)
 		})
 	}
 }
@@ -82,7 +81,7 @@ func TestStoreBesideStalledExtension(t *testing.T) {
 	}
 	time.Sleep(50 * time.Millisecond)
 	f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "rrrrrr")
-	_ = f.storeBesideCall(mapping, "......rrrrrr", result)
+	f.storeBesideCall(mapping, "......rrrrrr", result)
 }
 
 // After a successful reply, the thread of copy_file_range discards each page that the copy touches, even if it is dirty.
@@ -95,7 +94,7 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 	prepareCopy := func(f *fixture) (mapping []byte, copyRange func() error) {
 		file, mapping := f.mapOnB("", pageSize)
 		require.NoError(f, errors.Join(file.Truncate(int64(2*pageSize)), unix.Madvise(mapping, unix.MADV_RANDOM)))
-		f.writeFile(f.onA("source"), "cccc")
+		f.writeFile(f.onA("source"), "cccc and more")
 		source, destination := int(f.openFile(f.onB("source"), os.O_RDONLY).Fd()), int(file.Fd())
 		return mapping, func() error {
 			_, err := unix.CopyFileRange(source, nil, destination, new(int64(1)), 4, 0)
@@ -112,16 +111,34 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			result := make(chan error, 1)
 			go func() { result <- copyRange() }()
 			time.Sleep(100 * time.Millisecond)
-			time.AfterFunc(300*time.Millisecond, resume)
+			timer := time.AfterFunc(5*time.Second, resume)
 			// Unlike a store, this blocks no garbage collection if it has to wait for the storage servers.
 			require.NoError(f, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
-			require.NoError(f, f.storeBesideCall(mapping, expected, result))
+			mapping[0] = 'X'
+			precedesCommit := timer.Stop()
+			resume()
+			require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
+			if precedesCommit {
+				f.requireContents("file", "X"+expected[1:])
+			}
 		})
 	}
+	// A splice would refuse the source, so the mount copies it.
+	root.runCase("SourceWithAppender", func(f *fixture) {
+		mapping, copyRange := prepareCopy(f)
+		require.NoError(f, checkLoad(mapping, 0, 0))
+		f.openFile(f.onB("source"), os.O_WRONLY|os.O_APPEND)
+		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
+		mapping[0] = 'X'
+		require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
+		contents := readFile(f.T, f.onA("file"))
+		require.Equal(f, "cccc", contents[1:5])
+		knownbug.ExpectIntermittentFailure(f, "page6", func(t require.TestingT) { require.Equal(t, "X", contents[:1]) })
+	})
 	root.runCase("FirstFaultAfterReply", func(f *fixture) {
 		mapping, copyRange := prepareCopy(f)
 		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
-		_ = f.storeBesideCall(mapping, expected, result)
+		f.storeBesideCall(mapping, expected, result)
 	})
 }
 

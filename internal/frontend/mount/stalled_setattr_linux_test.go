@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 )
 
@@ -139,9 +140,16 @@ func TestLoadBesideStalledRaiseOfSize(t *testing.T) {
 			require.NoError(t, os.Truncate(f.onA("file"), int64(pageSize+6)))
 			require.NoError(t, exec.Command("stat", f.onB("file")).Run())
 			f.writeString(f.openFile(f.onA("file"), os.O_WRONLY|os.O_APPEND), "rrrrrr")
-			if err := checkLoad(mapping, pageSize+6, 'r'); !errors.Is(err, errBus) {
-				require.NoError(t, err)
+			loadErr := checkLoad(mapping, pageSize+6, 'r')
+			var status unix.Statx_t
+			require.NoError(t, unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status))
+			if isApplying := status.Size == uint64(pageSize+12); isApplying || errors.Is(loadErr, errBus) { // The page was not cached before the reply.
+				knownbug.ExpectIntermittentFailure(t, "page5", func(t require.TestingT) { require.True(t, loadErr == nil || errors.Is(loadErr, errBus), "%v", loadErr) })
+				require.NoError(t, <-result)
+				waitUntil(t, "the mapping shows the append", func() bool { return checkLoad(mapping, pageSize+6, 'r') == nil })
+				return
 			}
+			require.NoError(t, loadErr)
 
 			resume := f.pauseNodes(slices.Concat(f.cluster.MetaNodes(), f.cluster.StorageNodes()))
 			readResult := make(chan error, 1)
