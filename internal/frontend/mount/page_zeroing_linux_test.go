@@ -104,6 +104,7 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 	for name, isCached := range map[string]bool{"CachedPage": true, "FirstFaultDuringCopy": false} {
 		root.runCase(name, func(f *fixture) {
 			mapping, copyRange := prepareCopy(f)
+			require.Len(f, readFile(f.T, f.onB("file")), len(expected)) // This puts the edge block into the client's cache.
 			if isCached {
 				require.NoError(f, checkLoad(mapping, 0, 0))
 			}
@@ -111,15 +112,20 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			result := make(chan error, 1)
 			go func() { result <- copyRange() }()
 			time.Sleep(100 * time.Millisecond)
-			timer := time.AfterFunc(5*time.Second, resume)
+			timer := time.AfterFunc(time.Second, resume)
 			// Unlike a store, this blocks no garbage collection if it has to wait for the storage servers.
 			require.NoError(f, unix.Madvise(mapping, unix.MADV_POPULATE_READ))
 			mapping[0] = 'X'
 			precedesCommit := timer.Stop()
 			resume()
 			require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
-			if precedesCommit {
-				f.requireContents("file", "X"+expected[1:])
+			contents := readFile(f.T, f.onA("file"))
+			require.True(f, expected[1:] == contents[1:], "the file starts with %.8q", contents)
+			checkStore := func(t require.TestingT) { require.Equal(t, "X", contents[:1]) }
+			if precedesCommit || isCached {
+				checkStore(f)
+			} else {
+				knownbug.ExpectIntermittentFailure(f, "page6", checkStore)
 			}
 		})
 	}
