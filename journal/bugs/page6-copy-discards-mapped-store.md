@@ -7,25 +7,25 @@
 **Cause.** The kernel writes the destination's pages back before its request. After a successful reply it removes each page that the copy touches, dirty or not.
 
 **Fix.** If the destination has pages of a writable shared mapping, the mount replies `EXDEV`. The kernel then copies by splice, whose writes commit a page before they drop it.
-If a splice would refuse the source, or the first fault comes during the copy, the mount commits the stores before its reply instead. A first fault after that waits until the reply is applied (`waitForZeroing`).
+If a splice would refuse the source, or the first fault comes during the copy, the mount commits the stores before its reply instead.
 
-**Remains (open).** In those two cases, a store is still lost if its page is faulted in again before the thread applies the reply. The case `SourceWithAppender` is expected to fail.
+**Remains (open).** In those two cases, a store is still lost if its page is faulted in again before the thread applies the reply. The cases `SourceWithAppender` and `FirstFaultAfterReply` are expected to fail.
 
 | Considered (reasoned) | Why not |
 | --- | --- |
 | Only evict the pages before the reply | A busy thread faults them in again before the reply is applied. |
 | `EXDEV` for every destination with `O_RDWR` | Go's `os.Create` has that flag, and the splice commits small parts. |
 
-**Cost.** A copy into a file with writable pages is not one commit: 16 MiB took 1.7-1.8 s instead of 0.2 s. After a copy, another thread's first fault on its pages takes a probe, unless the copy's thread is in another call.
-A first fault between the reply and the removal is refused, which can give `SIGBUS`.
+**Cost.** A copy into a file with writable pages is not one commit: 16 MiB took 1.7-1.8 s instead of 0.2 s.
 
-**Test.** `TestStoreBesideCopyIntoItsPage`. All three cases lost the store without the fix. On real processes, a counter beside a loop of copies lost a store within its first 10 increments before, and none of 6,543 after.
+**Test.** `TestStoreBesideCopyIntoItsPage`. `CachedPage` and `FirstFaultDuringCopy` lost the store without the fix. On real processes, a counter beside a loop of copies lost a store within its first 10 increments before, and none of 6,543 after.
 
-## page7, page8: two regressions of the first fix
+## page7, page8, page9: regressions of the first fix
 
-A model testing it found both. It had replied `EXDEV` for every mapping and source, and also after the commit if the first fault came during the copy.
+A model testing it found them. It had replied `EXDEV` for every mapping and source, and also after the commit if the first fault came during the copy.
 
 - page7: a copy of a file that had just grown got `EINVAL` from the splice, even into a read-only mapping's file.
 - page8: that error could follow the commit of the bytes.
+- page9: a first fault after the reply waited until that was applied, which kept its store. But if the copy's thread waited for that page, the fault was refused: 6 of 499 loads got `SIGBUS`. That wait is removed.
 
 The mount now replies `EXDEV` only before it changes anything, and only if a splice accepts the source. `SourceWithAppender` requires that the copy succeeds.

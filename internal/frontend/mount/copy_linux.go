@@ -73,10 +73,7 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 			return err
 		}
 		end = in.OffOut + uint64(byteCount)
-		destination.kernel.recordHole(&zeroedRange{requestOrigin: newOrigin(in.Pid), start: in.OffOut, end: end, discardsStores: true})
-		if target.cache.mayHaveWritablePages(destination) {
-			// The evicted pages are requested again at once, and a refusal would give SIGBUS. A store that follows is lost: see page6.
-			destination.kernel.recordHole(nil)
+		if target.cache.mayHaveWritablePages(destination) { // A store between this and the application of the reply is lost (page6).
 			target.synchronizeFile(destination)
 		}
 		copiedBytes = uint32(byteCount)

@@ -39,7 +39,6 @@
 //   - A truncate, a hole punch, or a chmod, chown or utimes that changes the kernel's size zeroes cached bytes in place. If another
 //     client has written there during that call, a load can briefly return those zeros, and a store into that page is refused. A fault
 //     there gives SIGBUS if the call's thread gets no CPU for seconds.
-//   - A file's first fault with O_RDWR can give SIGBUS at the end of a copy_file_range into its page.
 //   - After stores are discarded, mlock does not return and no store is committed until the descriptors and mappings
 //     that had O_RDWR are closed.
 //   - A concurrent chmod can undo the update of the kernel's size by a stat.

@@ -54,7 +54,7 @@ type kernelInode struct {
 	isTruncatePending bool
 	// sizeBeforeSetAttr is the lowest size to which the kernel can have applied pendingSetAttr.
 	sizeBeforeSetAttr uint64
-	// pendingHole is the last reply to a FALLOCATE or COPY_FILE_RANGE that erases cached bytes, until it has certainly been applied.
+	// pendingHole is the last reply to a FALLOCATE that zeroes a range, until it has certainly been applied.
 	pendingHole *zeroedRange
 	// pendingWriteEnds spans the ends of the writes that may not have been applied. Its high is 0 if there are none.
 	pendingWriteEnds sizeRange

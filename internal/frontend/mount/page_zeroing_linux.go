@@ -6,15 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/blindfs/blindfs/internal/base/periodic"
 	"github.com/blindfs/blindfs/internal/frontend/mount/caller"
 )
 
 // The thread that applies a reply to SETATTR or FALLOCATE zeroes a range of the cached pages in place. If another client has
 // written there since, loads would return those zeros, and a writeback would commit them. So a READ of such bytes waits until
-// the reply is known to be applied. A reply to COPY_FILE_RANGE discards every page that the copy touches, with all its stores.
+// the reply is known to be applied.
 
 // pageLockTimeout is how long a READ waits for a thread that is in an uninterruptible sleep, as it is while it waits for that READ's page.
 const pageLockTimeout = 20 * time.Millisecond
@@ -23,13 +21,11 @@ const pageLockTimeout = 20 * time.Millisecond
 type zeroedRange struct {
 	requestOrigin
 	start, end uint64
-	// discardsStores is set if the thread instead removes the pages of the range without a writeback.
-	discardsStores bool
 	// isEvicting is set while the handler drops the file's pages before its reply.
 	isEvicting bool
 }
 
-// recordHole precedes the reply to a FALLOCATE or COPY_FILE_RANGE. hole is nil if no READ may wait for that reply.
+// recordHole precedes the reply to a FALLOCATE that zeroes hole.
 func (k *kernelInode) recordHole(hole *zeroedRange) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -58,11 +54,8 @@ func (k *kernelInode) getZeroedRange() (zeroed zeroedRange) {
 	return zeroed
 }
 
-// affectsRead reports whether r can zero a byte of data, the result of read, or discard a store into its pages.
+// affectsRead reports whether r can zero a byte of data, the result of read.
 func (r zeroedRange) affectsRead(read *pageRead, data []byte) bool {
-	if r.discardsStores {
-		return read.needsOwnership && r.start < read.end && read.start < r.end
-	}
 	start, end := max(r.start, read.start), min(r.end, read.start+uint64(len(data)))
 	return start < end && slices.ContainsFunc(data[start-read.start:end-read.start], func(value byte) bool { return value != 0 })
 }
@@ -83,7 +76,7 @@ func (f *fileSystem) finishZeroing(file *node, hole zeroedRange) {
 	file.kernel.recordHole(&hole)
 }
 
-// waitForZeroing returns nil once no recorded reply can zero another client's bytes in data, or discard stores into them.
+// waitForZeroing returns nil once no recorded reply can zero another client's bytes in data.
 // data is the result of read, which the thread threadID has sent. If the reply's thread waits for that READ, a refusal would
 // give SIGBUS, so the pages are served for loads only, and dropped once the reply is applied.
 func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageRead, threadID uint32, data []byte) error {
@@ -92,19 +85,18 @@ func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageR
 		return nil
 	}
 	// This mount's own stores into a zeroed range follow the reply, or overlap its call. A write from their page could not wait for the probe.
-	if sinceGeneration := file.zeroingGeneration.Load(); !zeroed.discardsStores {
-		state, err := f.volume.StatContent(ctx, file.id)
-		if err != nil {
-			return err
-		}
-		if hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, sinceGeneration, state); err != nil || !hasForeignChange {
-			return err
-		}
+	sinceGeneration := file.zeroingGeneration.Load()
+	current, err := f.volume.StatContent(ctx, file.id)
+	if err != nil {
+		return err
 	}
-	for startTime := time.Now(); zeroed.affectsRead(read, data) && !zeroed.hasCopyReturned(); zeroed = file.kernel.getZeroedRange() {
+	if hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, sinceGeneration, current); err != nil || !hasForeignChange {
+		return err
+	}
+	for startTime := time.Now(); zeroed.affectsRead(read, data); zeroed = file.kernel.getZeroedRange() {
 		state, elapsed := caller.ReadThreadState(zeroed.threadID), time.Since(startTime)
 		if zeroed.isEvicting || state == 'D' && elapsed > pageLockTimeout || elapsed > setAttrTimeout {
-			if zeroed.discardsStores || state == 'R' && !zeroed.isEvicting {
+			if state == 'R' && !zeroed.isEvicting {
 				return read.refuseLastPage(fmt.Errorf("a concurrent call of thread %d can erase the cached bytes from offset %d to %d", zeroed.threadID, zeroed.start, zeroed.end))
 			}
 			read.isLoadOnly = true
@@ -120,15 +112,4 @@ func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageR
 		}
 	}
 	return nil
-}
-
-// hasCopyReturned reports whether r is that of a copy whose thread is in another call. That call can hold the inode's lock, and wait for the READ.
-func (r zeroedRange) hasCopyReturned() bool {
-	if !r.discardsStores {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), probePollInterval)
-	defer cancel()
-	call, isBlocked := caller.WaitForDataCall(ctx, r.threadID)
-	return isBlocked && call.Number != unix.SYS_COPY_FILE_RANGE || caller.HasExited(r.threadID)
 }

@@ -129,23 +129,22 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			}
 		})
 	}
-	// A splice would refuse the source, so the mount copies it.
-	root.runCase("SourceWithAppender", func(f *fixture) {
-		mapping, copyRange := prepareCopy(f)
-		require.NoError(f, checkLoad(mapping, 0, 0))
-		f.openFile(f.onB("source"), os.O_WRONLY|os.O_APPEND)
-		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
-		mapping[0] = 'X'
-		require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
-		contents := readFile(f.T, f.onA("file"))
-		require.Equal(f, "cccc", contents[1:5])
-		knownbug.ExpectIntermittentFailure(f, "page6", func(t require.TestingT) { require.Equal(t, "X", contents[:1]) })
-	})
-	root.runCase("FirstFaultAfterReply", func(f *fixture) {
-		mapping, copyRange := prepareCopy(f)
-		result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
-		f.storeBesideCall(mapping, expected, result)
-	})
+	// A splice would refuse a source with an appender, so the mount copies in both cases.
+	for name, hasAppender := range map[string]bool{"SourceWithAppender": true, "FirstFaultAfterReply": false} {
+		root.runCase(name, func(f *fixture) {
+			mapping, copyRange := prepareCopy(f)
+			if hasAppender {
+				require.NoError(f, checkLoad(mapping, 0, 0))
+				f.openFile(f.onB("source"), os.O_WRONLY|os.O_APPEND)
+			}
+			result := f.stallAfterReply(copyRange, func() bool { return readFile(f.T, f.onA("file"))[1] == 'c' })
+			require.NoError(f, catchFault(func() error { mapping[0] = 'X'; return nil }))
+			require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
+			contents := readFile(f.T, f.onA("file"))
+			require.Equal(f, "cccc", contents[1:5])
+			knownbug.ExpectIntermittentFailure(f, "page6", func(t require.TestingT) { require.Equal(t, "X", contents[:1]) })
+		})
+	}
 }
 
 // The thread of fallocate waits for the page of a fault, which can thus not wait for that thread.
