@@ -139,14 +139,19 @@ func (t *treeListing) invalidateChangedDirectories(ctx context.Context) (bool, e
 }
 
 // hasMovedInode reports whether the last traversal may have missed one of absent because it was renamed. It updates
-// changeIndexes, and deletes the inodes that were removed, or were outside the tree throughout the traversal.
+// changeIndexes, and deletes the inodes that were removed or have left the tree.
 func (t *treeListing) hasMovedInode(ctx context.Context, absent []format.FileID, changeIndexes map[format.FileID]uint64) (hasMoved bool, err error) {
 	var mutex sync.Mutex
 	err = visitConcurrently(ctx, absent, func(id format.FileID) error {
 		info, err := t.statLinked(ctx, id)
+		if err != nil {
+			return err
+		}
+		// A directory's ChangeIndex also rises with its entries, so it does not show that one has stayed outside.
+		isOutside, err := t.isOutsideDirectory(ctx, info)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if info.LinkCount == 0 || info.ChangeIndex == changeIndexes[id] {
+		if isOutside || info.LinkCount == 0 || info.ChangeIndex == changeIndexes[id] {
 			delete(changeIndexes, id)
 		} else {
 			changeIndexes[id], hasMoved = info.ChangeIndex, true
@@ -154,4 +159,15 @@ func (t *treeListing) hasMovedInode(ctx context.Context, absent []format.FileID,
 		return err
 	})
 	return hasMoved, err
+}
+
+// isOutsideDirectory reports whether info is a directory that has no ancestor in the last traversal.
+func (t *treeListing) isOutsideDirectory(ctx context.Context, info namespace.Info) (isOutside bool, err error) {
+	for err == nil && info.Mode.IsDir() && t.directories[info.Parent] == nil {
+		if info.Parent == format.RootID {
+			return true, nil
+		}
+		info, err = t.statLinked(ctx, info.Parent)
+	}
+	return false, err
 }

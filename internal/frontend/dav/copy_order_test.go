@@ -258,6 +258,29 @@ func TestCopyOfContinuouslyChangingTree(t *testing.T) {
 	})
 }
 
+func TestCopyOfBusyTreeOutlastsBusyDirectoryThatLeavesIt(t *testing.T) {
+	runWithTwoServers(t, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		require.NoError(t, errors.Join(
+			volume.MkdirAll(ctx, "/source/job", 0o755), volume.MkdirAll(ctx, "/archive", 0o755), volume.WriteFile(ctx, "/source/kept", []byte("kept"), 0o644),
+		))
+		status, jobPath := distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy"), "/source/job"
+		for index := 0; len(status) == 0; index++ {
+			if index == 24 { // Between the first and the last of the minTraversalCount traversals.
+				require.NoError(t, volume.Rename(ctx, jobPath, "/archive/job"))
+				jobPath = "/archive/job"
+			}
+			for _, name := range []string{"/source/temporary", jobPath + "/temporary"} {
+				require.NoError(t, errors.Join(volume.WriteFile(ctx, name, nil, 0o644), volume.Remove(ctx, name)))
+			}
+			time.Sleep(2 * distantDelay)
+		}
+		require.Equal(t, "/archive/job", jobPath)
+		require.Equal(t, http.StatusCreated, <-status)
+		near.requireContent("/copy/kept", "kept")
+	})
+}
+
 // Above maxCapturedEntries, the capture of an entry can follow its listing by more than the grace period.
 func TestCopyTakesSuccessorOfFileThatEnteredTrash(t *testing.T) {
 	runWithSimulatedServer(t, func(s *testServer) {
