@@ -19,6 +19,8 @@ after which storage servers treat earlier deletions as they do after a promotion
 
 **Cost.** A method, a command and a record in each shard. A restore after `--abandon` makes a lookup and a probe for each window, one at a time.
 
-**What remains.** If another backup of the same snapshot resumes a restore, a member whom the first stream has staged stays in the list of `backup confirm`, even if the second stream lacks that member.
+**What remains.** By reading, the one replica that a probe could not reach can still have a window's old copy. A put then takes that copy over without `persistRepeatedPut`, so a crash of that server before the commit can erase it.
+The put's other copy is new, and the commit's entry in the feed makes the server fetch it. No test covers that.
+If another backup of the same snapshot resumes a restore, a member whom the first stream has staged stays in the list of `backup confirm`, even if the second stream lacks that member.
 
 **Tests.** `TestAnotherBackupResumesOrAbandonsRestore`, `TestChangedVolumeIsRestoredAfterAbandon`, `TestAbandonedRestoreDoesNotContinue`, `TestLateDeletionOfAbandonedRestoreErasesNoNewCopy`.

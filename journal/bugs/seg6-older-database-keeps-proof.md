@@ -11,4 +11,6 @@ Found by a model testing durability on real disks.
   an invalid record in the manifest now makes the directory count as empty. An intact database can be older too, so one that has none of the log's entries gives up its proof of a current disk ([upgrade1](upgrade1-idle-shard-voids-proof.md)).
 - **Its cost:** if such a start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, or a lone server fail once.
   Each start reads the manifest twice.
+- **Open (seg6-lone):** a server without peers refuses that start, but Pebble has then replaced the manifest, so the next one serves the older state. Only a peer could tell the damage from a record that a power cut has torn,
+  so a lasting refusal would also stop an intact cluster. No code was tried. `TestLoneServerRemembersDamagedManifestOfEarlierRelease` is expected to fail, and did in 38 of 40 runs.
 - **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`.

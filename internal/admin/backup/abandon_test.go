@@ -109,3 +109,19 @@ func TestLateDeletionOfAbandonedRestoreErasesNoNewCopy(t *testing.T) {
 		f.requireEqualTrees(restored)
 	})
 }
+
+// A client of an earlier release omits KeepsId.
+func TestAbandonWithoutKeepsIDRetiresVolume(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.create(format.RootID, "file", namespace.NewInode{Data: f.newData(100)})
+		stream, operator := f.writeBackup(), dialWithoutKeys(f.target, "operator")
+		f.interruptRestore(stream)
+		request := &wire.RestoreRequest{Id: &wire.RestoreID{Volume: getVolumeID(t, f.member)}, Abandon: true}
+		_, err := session.CallCluster(f.ctx, operator.Client, wire.RestoreVolume, request)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getStatus(f.target).StoredBytes)
+		_, err = backup.Restore(f.ctx, operator, bytes.NewReader(stream))
+		require.ErrorContains(t, err, "was deleted")
+	})
+}

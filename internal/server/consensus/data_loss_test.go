@@ -16,6 +16,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // dropLoggedEntries makes a checkpoint after which the log of s has no entry.
@@ -157,5 +159,25 @@ func TestDeletedReplicaIsNoLoss(t *testing.T) {
 			require.False(t, moved.getStatus().Empty)
 			c.requireShard(target, "a", "b")
 		}
+	})
+}
+
+// The first start fails, but has replaced the manifest, as kv.Open does here.
+func TestLoneServerRemembersDamagedManifestOfEarlierRelease(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 1}, func(t *testing.T, c *testCluster) {
+		s := c.servers[0]
+		for _, command := range []string{"a", "b", "c"} { // A compaction follows the second flush, so the third is the last record.
+			c.commit(command)
+			dropLoggedEntriesWithoutIndices(t, s)
+		}
+		c.crash(s)
+		damageLastManifestRecord(t, s)
+		database, err := kv.Open(s.disk, path.Join(testDirectory, stateDirectoryName), kv.Options{MemoryBytes: 1 << 20})
+		require.NoError(t, err)
+		require.NoError(t, database.Close())
+		c.start(s)
+		list, err := readList(c.waitForLeader(c.servers, 0).getGroup(0))
+		require.NoError(t, err)
+		knownbug.ExpectIntermittentFailure(t, "seg6-lone", func(t require.TestingT) { require.Equal(t, []string{"a", "b", "c"}, list) })
 	})
 }
