@@ -6,7 +6,7 @@
 
 **Cause.** The kernel writes the destination's pages back before its request. After a successful reply it removes each page that the copy touches, dirty or not.
 
-**Fix.** If the destination has pages of a writable shared mapping, the mount replies `EXDEV`. The kernel then copies by splice, whose writes commit a page before they drop it.
+**Fix.** If the destination has mapped pages that can become writable, the mount replies `EXDEV`. The kernel then copies by splice, whose writes commit a page before they drop it.
 If a splice would refuse the source, or the first fault comes during the copy, the mount commits the stores before its reply instead.
 
 **Remains (open).** In those two cases, a store is still lost if its page is faulted in again before the thread applies the reply. The cases `SourceWithAppender` and `FirstFaultAfterReply` are expected to fail.
@@ -20,12 +20,13 @@ If a splice would refuse the source, or the first fault comes during the copy, t
 
 **Test.** `TestStoreBesideCopyIntoItsPage`. `CachedPage` and `FirstFaultDuringCopy` lost the store without the fix. On real processes, a counter beside a loop of copies lost a store within its first 10 increments before, and none of 6,543 after.
 
-## page7, page8, page9: regressions of the first fix
+## page7 to page10: regressions of the fixes
 
 A model testing it found them. It had replied `EXDEV` for every mapping and source, and also after the commit if the first fault came during the copy.
 
 - page7: a copy of a file that had just grown got `EINVAL` from the splice, even into a read-only mapping's file.
 - page8: that error could follow the commit of the bytes.
 - page9: a first fault after the reply waited until that was applied, which kept its store. But if the copy's thread waited for that page, the fault was refused: 6 of 499 loads got `SIGBUS`. That wait is removed.
+- page10: the fix of page7 also required a mapping that was writable at a fault. So a page that was first read through a read-only or private one lost 12 to 20% of its stores. That condition is removed. `PageCachedWhileReadOnly` failed with it.
 
 The mount now replies `EXDEV` only before it changes anything, and only if a splice accepts the source. `SourceWithAppender` requires that the copy succeeds.

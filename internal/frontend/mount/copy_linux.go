@@ -33,7 +33,7 @@ func (f *fileSystem) copyFileRangeTo(target *fileSystem, interrupt <-chan struct
 		destination.kernel.takeAnnouncement(in.Pid)
 		defer func() { target.finishExtension(destination, end) }()
 		opened := f.handles.get(in.FhIn)
-		if target.cache.mayHaveWritablePages(destination) && target.cache.mappings.hasStoringHandle(destination.id) && !f.refusesSplice(source, opened) {
+		if target.cache.mayHaveWritablePages(destination) && !f.refusesSplice(source, opened) {
 			return errMappedDestination
 		}
 		if err := target.cache.stores.waitForFile(ctx, destination.id); err != nil {

@@ -159,14 +159,6 @@ func (t *mappingTable) findPages(id format.FileID) *mappedPages {
 	return t.files[id]
 }
 
-// hasStoringHandle reports whether an open handle of a file is known to have had a writable shared mapping, or cannot be inspected.
-func (t *mappingTable) hasStoringHandle(id format.FileID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	pages := t.files[id]
-	return pages != nil && slices.ContainsFunc(slices.Collect(maps.Keys(pages.handles)), func(opened *openHandle) bool { return opened.mayStore.Load() })
-}
-
 // listFiles returns the files for which findPages has a result.
 func (t *mappingTable) listFiles() []format.FileID {
 	t.mutex.Lock()

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"runtime"
@@ -97,7 +98,7 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 		f.writeFile(f.onA("source"), "cccc and more")
 		source, destination := int(f.openFile(f.onB("source"), os.O_RDONLY).Fd()), int(file.Fd())
 		return mapping, func() error {
-			_, err := unix.CopyFileRange(source, nil, destination, new(int64(1)), 4, 0)
+			_, err := unix.CopyFileRange(source, new(int64(0)), destination, new(int64(1)), 4, 0)
 			return err
 		}
 	}
@@ -129,6 +130,28 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			}
 		})
 	}
+	root.runCase("PageCachedWhileReadOnly", func(f *fixture) {
+		mapping, copyRange := prepareCopy(f)
+		require.NoError(f, errors.Join(
+			unix.Mprotect(mapping, unix.PROT_READ), checkLoad(mapping, 0, 0), unix.Mprotect(mapping, unix.PROT_READ|unix.PROT_WRITE),
+		))
+		const counterOffset = 8
+		counter, result := getWord(mapping, counterOffset), make(chan error, 1)
+		storeCount := counter.Add(1)
+		go func() {
+			var err error
+			for index := 0; index < 100 && err == nil; index++ {
+				err = copyRange()
+			}
+			result <- err
+		}()
+		for ; len(result) == 0; storeCount++ {
+			counter.Add(1)
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(f, errors.Join(<-result, unix.Msync(mapping, unix.MS_SYNC)))
+		require.Equal(f, storeCount, binary.NativeEndian.Uint32([]byte(readFile(f.T, f.onA("file"))[counterOffset:])))
+	})
 	// A splice would refuse a source with an appender, so the mount copies in both cases.
 	for name, hasAppender := range map[string]bool{"SourceWithAppender": true, "FirstFaultAfterReply": false} {
 		root.runCase(name, func(f *fixture) {
