@@ -33,3 +33,12 @@ func (c *approvedDeviceCheck) checkKept(approverName string) error {
 	return errcode.New(errcode.Exists, "the command has applied, but %q may hold any of the %d devices above; disable or revoke each whose "+
 		"fingerprint its member does not confirm, and repeat the command with --keep-approved", approverName, c.deviceCount)
 }
+
+// checkHidden fails for hiddenCount approvals whose devices the caller may not list.
+func (c *approvedDeviceCheck) checkHidden(approverName string, hiddenCount int) error {
+	if hiddenCount == 0 || c.areKept {
+		return nil
+	}
+	return errcode.New(errcode.Exists, "the command has applied, but %d approvals that stem from %q keep invited devices in volumes that this device "+
+		"does not administer; an operator must repeat the command, which then names them", hiddenCount, approverName)
+}

@@ -140,10 +140,10 @@ With --device, it also disables the devices that this one has enrolled, except t
 			for _, device := range devices {
 				fmt.Fprintf(command.OutOrStdout(), "Device %q of %q is disabled: %v\n", device.Name, device.MemberName, device.Fingerprint())
 			}
-			visitErr := c.VisitApprovedDevices(command.Context(), devices, func(device keyring.Device, volume string) {
+			hiddenCount, visitErr := c.VisitApprovedDevices(command.Context(), devices, func(device keyring.Device, volume string) {
 				approved.reportDevice(command, arguments[0], device, volume)
 			})
-			return errors.Join(err, visitErr, approved.checkKept(arguments[0]))
+			return errors.Join(err, visitErr, approved.checkKept(arguments[0]), approved.checkHidden(arguments[0], hiddenCount))
 		}),
 	}
 	command.Flags().StringVar(&options.Device, "device", "", "`name` or fingerprint of the one device to disable (default: all, and open invitations)")

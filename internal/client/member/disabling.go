@@ -223,8 +223,9 @@ func (m *Manager) disableDevices(ctx context.Context, request *wire.DisableDevic
 }
 
 // VisitApprovedDevices calls visit once for each device that one of signers has approved, directly or not, and that is
-// neither enrolled nor disabled. A thief or a leaver may hold such a device. A member searches only its person's volumes.
-func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.Device, visit func(device keyring.Device, volume string)) error {
+// neither enrolled nor disabled. A thief or a leaver may hold such a device. For volumes that a member does not
+// administer, it only returns the number of such approvals.
+func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.Device, visit func(device keyring.Device, volume string)) (hiddenCount int, err error) {
 	isVisited := map[string]bool{}
 	for batch := range slices.Chunk(signers, wire.MaxMembersPerRequest) {
 		request := &wire.FindMemberDevicesRequest{MemberName: batch[0].MemberName}
@@ -234,8 +235,9 @@ func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.De
 		for more := true; more; more = len(request.PageToken) > 0 {
 			page, err := session.CallCluster(ctx, m.client, wire.FindMemberDevices, request)
 			if err != nil {
-				return err
+				return hiddenCount, err
 			}
+			hiddenCount += int(page.HiddenApprovalCount)
 			for _, found := range page.Devices {
 				if !isVisited[string(found.Key)] {
 					isVisited[string(found.Key)] = true
@@ -245,5 +247,5 @@ func (m *Manager) VisitApprovedDevices(ctx context.Context, signers []keyring.De
 			request.PageToken = page.NextPageToken
 		}
 	}
-	return nil
+	return hiddenCount, nil
 }

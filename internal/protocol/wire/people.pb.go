@@ -27,7 +27,7 @@ type FindMemberDevicesRequest struct {
 	MemberName string                 `protobuf:"bytes,1,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	PageToken  []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// If it is not empty, the reply has instead the devices that one of these has approved, directly or not, and that are
-	// neither enrolled nor disabled. A member can name its own person's devices, and gets only those in that person's volumes.
+	// neither enrolled nor disabled. A member can name its own person's devices, and gets only those in volumes that it administers.
 	SignerKeys    [][]byte `protobuf:"bytes,3,rep,name=signer_keys,json=signerKeys,proto3" json:"signer_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -94,8 +94,10 @@ type FindMemberDevicesResponse struct {
 	HasInvitations bool `protobuf:"varint,3,opt,name=has_invitations,json=hasInvitations,proto3" json:"has_invitations,omitempty"`
 	// An administrator of the cluster has connected under the name, and is not revoked.
 	IsClusterAdministrator bool `protobuf:"varint,4,opt,name=is_cluster_administrator,json=isClusterAdministrator,proto3" json:"is_cluster_administrator,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With signer_keys: the number of matching approvals of the page in volumes that the calling member does not administer.
+	HiddenApprovalCount uint32 `protobuf:"varint,5,opt,name=hidden_approval_count,json=hiddenApprovalCount,proto3" json:"hidden_approval_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FindMemberDevicesResponse) Reset() {
@@ -154,6 +156,13 @@ func (x *FindMemberDevicesResponse) GetIsClusterAdministrator() bool {
 		return x.IsClusterAdministrator
 	}
 	return false
+}
+
+func (x *FindMemberDevicesResponse) GetHiddenApprovalCount() uint32 {
+	if x != nil {
+		return x.HiddenApprovalCount
+	}
+	return 0
 }
 
 // DisableDevicesRequest ends all access of some devices, for good. The reply means that every server refuses them, and
@@ -1372,12 +1381,13 @@ const file_people_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1f\n" +
 	"\vsigner_keys\x18\x03 \x03(\fR\n" +
-	"signerKeys\"\xb1\x03\n" +
+	"signerKeys\"\xe5\x03\n" +
 	"\x19FindMemberDevicesResponse\x12C\n" +
 	"\adevices\x18\x01 \x03(\v2).blindfs.FindMemberDevicesResponse.DeviceR\adevices\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12'\n" +
 	"\x0fhas_invitations\x18\x03 \x01(\bR\x0ehasInvitations\x128\n" +
-	"\x18is_cluster_administrator\x18\x04 \x01(\bR\x16isClusterAdministrator\x1a\xc3\x01\n" +
+	"\x18is_cluster_administrator\x18\x04 \x01(\bR\x16isClusterAdministrator\x122\n" +
+	"\x15hidden_approval_count\x18\x05 \x01(\rR\x13hiddenApprovalCount\x1a\xc3\x01\n" +
 	"\x06Device\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +

@@ -184,6 +184,11 @@ func (m *FindMemberDevicesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HiddenApprovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenApprovalCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsClusterAdministrator {
 		i--
 		if m.IsClusterAdministrator {
@@ -1323,6 +1328,9 @@ func (m *FindMemberDevicesResponse) SizeVT() (n int) {
 	if m.IsClusterAdministrator {
 		n += 2
 	}
+	if m.HiddenApprovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HiddenApprovalCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2251,6 +2259,25 @@ func (m *FindMemberDevicesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsClusterAdministrator = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenApprovalCount", wireType)
+			}
+			m.HiddenApprovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenApprovalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

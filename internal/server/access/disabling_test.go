@@ -454,9 +454,11 @@ func TestIndirectlyApprovedDevicesAreListed(t *testing.T) {
 			}
 			require.ElementsMatch(f, expectedNames, wallNames)
 			signers := []keyring.Device{keyring.NewDevice("olga", wire.Role_ADMIN, owner.Config().Identity)}
-			require.NoError(f, f.operator.VisitApprovedDevices(ctx, signers, func(device keyring.Device, _ string) {
+			hiddenCount, err := f.operator.VisitApprovedDevices(ctx, signers, func(device keyring.Device, _ string) {
 				disablingNames = append(disablingNames, device.MemberName)
-			}))
+			})
+			require.NoError(f, err)
+			require.Zero(f, hiddenCount)
 			require.ElementsMatch(f, expectedNames, disablingNames)
 		}
 		requireListed("scanner", "printer")
@@ -478,13 +480,22 @@ func TestPersonListsDevicesThatLostDeviceApproved(t *testing.T) {
 		f.cluster.AddMember(replacement, matterName, "unrelated", wire.Role_READER)
 		disabled, err := replacement.Disable(ctx, "olga", member.DisableOptions{Device: lost.Config().Identity.Fingerprint().String()})
 		require.NoError(f, err)
-		var names []string
-		addName := func(device keyring.Device, _ string) { names = append(names, device.MemberName) }
-		require.NoError(f, replacement.VisitApprovedDevices(ctx, disabled, addName))
-		require.ElementsMatch(f, []string{"scanner", "printer"}, names)
+		requireListed := func(expectedHiddenCount int, expectedNames ...string) {
+			var names []string
+			hiddenCount, err := replacement.VisitApprovedDevices(ctx, disabled, func(device keyring.Device, _ string) { names = append(names, device.MemberName) })
+			require.NoError(f, err)
+			require.ElementsMatch(f, expectedNames, names)
+			require.Equal(f, expectedHiddenCount, hiddenCount)
+		}
+		requireListed(0, "scanner", "printer")
+		require.NoError(f, f.administrator.SetRole(ctx, volumeName, "olga", "", wire.Role_READER))
+		requireListed(1, "printer")
+		require.NoError(f, f.administrator.Revoke(ctx, matterName, "olga", ""))
+		requireListed(2)
 
 		foreign := keyring.NewDevice("olga", wire.Role_ADMIN, f.administrator.Config().Identity)
-		require.ErrorIs(f, replacement.VisitApprovedDevices(ctx, []keyring.Device{foreign}, addName), errcode.PermissionDenied)
+		_, err = replacement.VisitApprovedDevices(ctx, []keyring.Device{foreign}, func(keyring.Device, string) {})
+		require.ErrorIs(f, err, errcode.PermissionDenied)
 	})
 }
 

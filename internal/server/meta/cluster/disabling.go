@@ -205,7 +205,7 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 			return nil
 		}
 		name := []byte(request.MemberName)
-		scanApprovalPage(reader, allVolumePrefixes, request, response, new(int), func(signed []byte) {
+		scanApprovalPage(reader, request, response, new(int), func(uint64) bool { return false }, func(signed []byte) {
 			if bytes.Contains(signed, name) {
 				if approval, _ := chain.DecodeApproval(signed); approval.GetMemberName() == request.MemberName && !approval.IsGroup {
 					addDevice(approval)
@@ -216,41 +216,28 @@ func (s *service) handleFindMemberDevices(ctx context.Context, peer rpc.Peer, re
 	})
 }
 
-// allVolumePrefixes makes scanApprovalPage visit every volume.
-var allVolumePrefixes = []string{""}
-
-// listPersonVolumePrefixes returns the sorted, encoded IDs of the volumes and groups that store a role for a device of person.
-func listPersonVolumePrefixes(reader kv.Reader, person string) (prefixes []string) {
-	var names []string
-	for _, enrolment := range listEnrolments(reader, person) {
-		names = append(names, listDeviceVolumes(reader, enrolment.DeviceKey)...)
-	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		prefixes = append(prefixes, string(binary.BigEndian.AppendUint64(nil, findVolumeByName(reader, name).GetId())))
-	}
-	slices.Sort(prefixes)
-	return prefixes
-}
-
-// scanApprovalPage visits one page of the approvals under volumePrefixes, and sets the token of the next. visit can add
-// its own reads to searchedCount.
-func scanApprovalPage(reader kv.Reader, volumePrefixes []string, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, searchedCount *int, visit func(signed []byte)) {
-	for _, prefix := range volumePrefixes {
-		start, isResumed := bytes.CutPrefix(request.PageToken, []byte(prefix))
-		if len(response.NextPageToken) > 0 || !isResumed && prefix < string(request.PageToken) {
-			continue
-		} else if !isResumed {
-			start = nil
+// scanApprovalPage visits one page of the approvals of all volumes, and sets the token of the next. visit can add
+// its own reads to searchedCount. No page starts or ends inside a hidden volume, because its token would reveal a device key.
+func scanApprovalPage(reader kv.Reader, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse, searchedCount *int, isHidden func(volume uint64) bool, visit func(signed []byte)) {
+	const volumeIDSize = 8
+	truncateToken := func(token []byte) []byte {
+		if len(token) > volumeIDSize && isHidden(binary.BigEndian.Uint64(token)) {
+			return token[:volumeIDSize]
 		}
-		scanPrefix(reader, append([]byte{prefixApproval}, prefix...), start, func(suffix, signed []byte) bool {
-			if *searchedCount++; *searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes {
-				response.NextPageToken = append([]byte(prefix), suffix...)
-				return false
-			}
-			visit(signed)
-			return true
-		})
+		return token
 	}
+	var previousToken []byte
+	scanPrefix(reader, []byte{prefixApproval}, truncateToken(request.PageToken), func(suffix, signed []byte) bool {
+		token := truncateToken(suffix)
+		*searchedCount++
+		if (*searchedCount > maxSearchedApprovals || len(response.Devices) >= maxPageVolumes) && !bytes.Equal(token, previousToken) {
+			response.NextPageToken = bytes.Clone(token)
+			return false
+		}
+		previousToken = append(previousToken[:0], token...)
+		visit(signed)
+		return true
+	})
 }
 
 // listDelegations returns the approvals of the present and former administrators of a volume.
@@ -266,27 +253,32 @@ func listDelegations(reader kv.Reader, volume *wire.Volume) []*wire.Approval {
 }
 
 // findApprovedDevices leaves out enrolled devices, because a signer cannot have chosen their keys. A member can ask about the
-// devices of its own person, in that person's volumes.
+// devices of its own person, and gets only a count for the volumes that it does not administer.
 func findApprovedDevices(reader kv.Reader, peer rpc.Peer, request *wire.FindMemberDevicesRequest, response *wire.FindMemberDevicesResponse) error {
-	volumePrefixes := allVolumePrefixes
+	isAdministered := map[uint64]bool{}
+	isHidden := func(volume uint64) bool {
+		if _, isCached := isAdministered[volume]; peer.IsMember && !isCached {
+			isAdministered[volume] = getEffectiveRole(reader, decodePrincipal(peer.Name), findVolume(reader, volume).GetName()) == wire.Role_ADMIN
+		}
+		return peer.IsMember && !isAdministered[volume]
+	}
 	if peer.IsMember {
 		if slices.ContainsFunc(request.SignerKeys, func(key []byte) bool { return getPersonName(reader, key) != request.MemberName }) {
 			return errcode.New(errcode.PermissionDenied, "signer_keys has a device that is not enrolled as %q", request.MemberName)
 		}
-		volumePrefixes = listPersonVolumePrefixes(reader, request.MemberName)
 	}
 	isSigner, isListed, delegatesByVolume := map[string]bool{}, map[string]bool{}, map[uint64]map[string]bool{}
 	for _, key := range request.SignerKeys {
 		isSigner[string(key)] = true
 	}
 	searchedCount := 0
-	scanApprovalPage(reader, volumePrefixes, request, response, &searchedCount, func(signed []byte) {
+	scanApprovalPage(reader, request, response, &searchedCount, isHidden, func(signed []byte) {
 		approval := storedApproval{signed: signed}.decode()
 		key, signer := approval.GetDeviceKey(), approval.GetSigner()
 		isIndependent := func(key []byte) bool {
 			return getPersonName(reader, key) != "" || bytes.Equal(key, getRootKey(reader, approval.VolumeId))
 		}
-		if approval == nil || approval.IsGroup || approval.IsPerson || isListed[string(key)] || isDisabled(reader, key) || isIndependent(key) {
+		if approval == nil || approval.IsGroup || approval.IsPerson || isDisabled(reader, key) || isIndependent(key) {
 			return
 		}
 		isDelegate, isCached := delegatesByVolume[approval.VolumeId]
@@ -296,7 +288,12 @@ func findApprovedDevices(reader kv.Reader, peer rpc.Peer, request *wire.FindMemb
 			delegatesByVolume[approval.VolumeId] = isDelegate
 			searchedCount += int(volume.GetKeyEpoch())
 		}
-		if isSigner[string(signer)] || isDelegate[string(signer)] || isDelegate[string(key)] {
+		if !isSigner[string(signer)] && !isDelegate[string(signer)] && !isDelegate[string(key)] {
+			return
+		}
+		if isHidden(approval.VolumeId) {
+			response.HiddenApprovalCount++
+		} else if !isListed[string(key)] {
 			isListed[string(key)] = true
 			response.Devices = append(response.Devices, &wire.FindMemberDevicesResponse_Device{
 				Key: key, Name: approval.DeviceName, RecipientHash: approval.RecipientHash,

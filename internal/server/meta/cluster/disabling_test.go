@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"slices"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,21 +25,25 @@ func (r sortedKeyReader) Scan(lower, upper []byte, visit func(key, value []byte)
 }
 
 func TestApprovalPagesVisitEachApprovalOnce(t *testing.T) {
-	suffixes, reader := []string{"a1", "a2", "a3", "b1", "c1", "c2", "d1", "d2"}, sortedKeyReader{}
+	suffixes, reader := []string{"volume-a1", "volume-a2", "volume-a3", "volume-b1", "volume-c1", "volume-c2", "volume-d1", "volume-d2"}, sortedKeyReader{}
 	for _, suffix := range suffixes {
 		reader.keys = append(reader.keys, string([]byte{prefixApproval})+suffix)
 	}
-	listPages := func(prefixes []string, pageSize int) (visited []string) {
-		request := &wire.FindMemberDevicesRequest{}
+	listPages := func(hiddenVolume, firstToken string, pageSize int) (visited []string) {
+		isHidden := func(volume uint64) bool { return volume == binary.BigEndian.Uint64([]byte(hiddenVolume)) }
+		request := &wire.FindMemberDevicesRequest{PageToken: []byte(firstToken)}
 		for more := true; more; more = len(request.PageToken) > 0 {
 			response := &wire.FindMemberDevicesResponse{}
-			scanApprovalPage(reader, prefixes, request, response, new(maxSearchedApprovals-pageSize), func(value []byte) { visited = append(visited, string(value[1:])) })
+			scanApprovalPage(reader, request, response, new(maxSearchedApprovals-pageSize), isHidden, func(value []byte) { visited = append(visited, string(value[1:])) })
 			request.PageToken = response.NextPageToken
+			require.NotRegexp(t, "^"+hiddenVolume+".", string(request.PageToken), "the token reveals a device key")
 		}
 		return visited
 	}
 	for pageSize := 1; pageSize <= len(suffixes); pageSize++ {
-		require.Equal(t, suffixes, listPages(allVolumePrefixes, pageSize))
-		require.Equal(t, slices.Concat(suffixes[:3], suffixes[4:]), listPages([]string{"a", "c", "d"}, pageSize))
+		for _, hiddenVolume := range []string{"volume-a", "volume-c", "volume-z"} {
+			require.Equal(t, suffixes, listPages(hiddenVolume, "", pageSize))
+		}
+		require.Equal(t, suffixes[4:], listPages("volume-c", "volume-c2", pageSize), "a forged token probes for a device key")
 	}
 }
