@@ -10,6 +10,7 @@ import (
 	"github.com/blindfs/blindfs/internal/client/namespace"
 	"github.com/blindfs/blindfs/internal/client/seal"
 	"github.com/blindfs/blindfs/internal/client/session"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
@@ -89,5 +90,31 @@ func TestRekeyCoversAuditedNamesOfFormerPrimary(t *testing.T) {
 		p.mirrorOnce(p.east, p.west)
 		require.NoError(t, rekeyDefault(t, administrator))
 		require.EqualValues(t, 2, getRemovedNameEpoch(t, administrator))
+	})
+}
+
+func TestRekeyBesideStoppedMirrorReportsDamage(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		administrator := p.dial(p.east)
+		p.addRemovalRecord(p.east)
+		require.NoError(t, p.openDefault(p.east).WriteFile(t.Context(), "/lost", make([]byte, 1<<20), 0o644))
+		p.mirrorOnce(p.east, p.west)
+		eraseStorage(p.east)
+		require.NoError(t, administrator.RotateKey(t.Context(), simcluster.VolumeName))
+		err := rekeyDefault(t, administrator)
+		require.ErrorContains(t, err, "the standby has not confirmed key epoch 2")
+		require.True(t, errcode.IsDamage(err), "%v", err)
+	})
+}
+
+func TestRekeyBesideStoppedMirrorFailsDefinitely(t *testing.T) {
+	runSmallPair(t, simcluster.Options{MetaCount: 3}, func(t *testing.T, p *pair) {
+		administrator := p.dial(p.east)
+		p.addRemovalRecord(p.east)
+		p.mirrorOnce(p.east, p.west)
+		require.NoError(t, administrator.RotateKey(t.Context(), simcluster.VolumeName))
+		err := rekeyDefault(t, administrator)
+		require.ErrorContains(t, err, "the standby has not confirmed key epoch 2")
+		knownbug.ExpectFailure(t, "rekey3", func(t require.TestingT) { require.NotErrorIs(t, err, errcode.OutcomeUnknown) })
 	})
 }

@@ -102,15 +102,15 @@ func (r rekeyer) runPass(ctx context.Context) error {
 		return fmt.Errorf("rekey the trash: %w", err)
 	}
 	// The audit copies the sealed name of an entry that is renamed or removed, so this follows the entries.
-	if err := r.resealAuditedNames(ctx); errors.Is(err, errcode.PermissionDenied) {
-		return fmt.Errorf("rekey the names in the file audit, which needs an administrator of the volume, and any pending 'blindfs backup confirm': %w", err)
+	if err = r.resealAuditedNames(ctx); errors.Is(err, errcode.PermissionDenied) {
+		err = fmt.Errorf("rekey the names in the file audit, which needs an administrator of the volume, and any pending 'blindfs backup confirm': %w", err)
 	} else if err != nil {
-		return fmt.Errorf("rekey the names in the file audit: %w", err)
+		err = fmt.Errorf("rekey the names in the file audit: %w", err)
 	}
 	if damage := firstDamage.Load(); damage != nil {
-		return *damage
+		return errors.Join(*damage, err)
 	}
-	return nil
+	return err
 }
 
 func (r rekeyer) isRetired(sealed []byte) bool {
