@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -179,5 +180,40 @@ func TestPromotionDuringFailbackKeepsRevocationOfContinuedKeyring(t *testing.T) 
 		p.startFailback(p.west, p.east, "")
 		require.NotEmpty(t, p.promote(p.east)[0].Pending)
 		require.ErrorIs(t, p.openAs(p.east, bob), errcode.PermissionDenied)
+	})
+}
+
+// The successor's checkpoint is a cut of its own state, with a higher ID than snapshots that it never got.
+func TestFailbackAfterAbortedFailbackKeepsSnapshotsUnderUnmirroredKey(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		ctx, directory := t.Context(), t.TempDir()
+		shared := p.createEvidence(p.east, "shared")
+		p.mirrorOnce(p.east, p.west)
+		require.NoError(t, p.dial(p.east).RotateKey(ctx, simcluster.VolumeName))
+		require.NoError(t, p.openDefault(p.east).WriteFile(ctx, "/brief", []byte("unmirrored"), 0o644))
+		held := p.createEvidence(p.east, "held")
+		p.placeHold(p.dial(p.east), "held")
+		p.createEvidence(p.east, "unheld")
+		stored, err := p.dial(p.east).FetchVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		unheld, err := p.dial(p.east).GetSnapshot(ctx, stored.Id, "unheld")
+		require.NoError(t, err)
+
+		p.promote(p.west)
+		time.Sleep(10 * time.Second)
+		p.detachAndAttach(p.dialOperator(p.west), p.getSite(p.east))
+		require.NoError(t, mirror.PromoteFenced(ctx, p.dialOperator(p.east)))
+		p.confirm(p.east, "")
+		p.startFailback(p.east, p.west, t.TempDir())
+		require.Zero(t, p.promote(p.west)[0].Checkpoint.TimeNs)
+
+		require.NoError(t, p.trySwitch(p.west, p.east, mirror.Options{BackupDirectory: directory}))
+		p.requireHeld(p.east, "unmirrored-3-held", held)
+		volume := p.openDefault(p.east)
+		require.Equal(t, []string{"shared", "unmirrored-3-held"}, listSnapshotNames(t, volume))
+		require.Equal(t, shared, readSnapshot(t, volume, "shared"))
+		backups, err := filepath.Glob(filepath.Join(directory, fmt.Sprintf("*-%d.backup", unheld.Id)))
+		require.NoError(t, err)
+		require.Len(t, backups, 1)
 	})
 }

@@ -139,6 +139,9 @@ func (m *mirror) planKeeping(ctx context.Context, request *wire.SiteCommand_Volu
 		return err
 	}
 	request.IsForked = true
+	if successor.GetCheckpoint().GetTimeNs() == 0 { // A cut of the successor's own state does not show that it has the keys of earlier snapshots.
+		request.SnapshotFloor = 0
+	}
 	return m.backUpVolume(ctx, volume, own, min(request.Checkpoint, request.SnapshotFloor), epoch)
 }
 
