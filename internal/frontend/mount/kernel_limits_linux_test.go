@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"errors"
 	"os"
 	"testing"
 
@@ -54,7 +53,8 @@ func TestFlockEndsAfterCloseOnStalledMount(t *testing.T) {
 	holder, contender := f.openOnBothMounts("lock")
 	require.NoError(t, tryFlock(holder))
 	f.writeAt(f.openFile(f.onA("unrelated"), os.O_WRONLY|os.O_CREATE), repeatByte(1, 4<<20), 0) // The release waits for this commit.
-	require.NoError(t, errors.Join(holder.Close(), paused.command.Process.Signal(unix.SIGSTOP)))
+	require.NoError(t, holder.Close())
+	require.NoError(t, paused.command.Process.Signal(unix.SIGSTOP))
 	err := tryFlock(contender)
 	require.NoError(t, paused.command.Process.Signal(unix.SIGCONT))
 	require.Contains(t, []error{nil, unix.EAGAIN}, err)

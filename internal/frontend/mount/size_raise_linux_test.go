@@ -26,7 +26,10 @@ func newFileSystemWithoutKernel(t *testing.T) *fileSystem {
 		_, _ = io.Copy(io.Discard, peer)
 	}()
 	t.Cleanup(func() { require.NoError(t, device.Close()) })
-	server, err := fuse.NewServer(fuse.NewDefaultRawFileSystem(), fmt.Sprintf("/dev/fd/%d", sockets[0]), &fuse.MountOptions{})
+	// The server owns its descriptor, and a finalizer closes that.
+	duplicate, err := unix.FcntlInt(uintptr(sockets[0]), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	server, err := fuse.NewServer(fuse.NewDefaultRawFileSystem(), fmt.Sprintf("/dev/fd/%d", duplicate), &fuse.MountOptions{})
 	require.NoError(t, err)
 	return &fileSystem{connection: &connection{kernel: server, prober: &prober{device: &fuseDevice{file: device}}, lifetime: t.Context()}}
 }
