@@ -30,3 +30,8 @@ A model testing it found them. It had replied `EXDEV` for every mapping and sour
 - page10: the fix of page7 also required a mapping that was writable at a fault. So a page that was first read through a read-only or private one lost 12 to 20% of its stores. That condition is removed. `PageCachedWhileReadOnly` failed with it.
 
 The mount now replies `EXDEV` only before it changes anything, and only if a splice accepts the source. `SourceWithAppender` requires that the copy succeeds.
+
+## page11 (open): the splice mixes generations
+
+A model testing these fixes found it. The kernel splices in steps, so 12 of 27 copies of 1 MiB had several generations of a source that another mount kept rewriting, against 0 of 49 before.
+The fix stays, because the old code lost nearly every concurrent store, with one client. No second fix was tried. `TestCopyIntoMappedFileHasOneGeneration` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -167,6 +168,33 @@ func TestStoreBesideCopyIntoItsPage(t *testing.T) {
 			require.Equal(f, "cccc", contents[1:5])
 			knownbug.ExpectIntermittentFailure(f, "page6", func(t require.TestingT) { require.Equal(t, "X", contents[:1]) })
 		})
+	}
+}
+
+// The kernel's splice reads the source in several steps.
+func TestCopyIntoMappedFileHasOneGeneration(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	skipUnlessMountsMayTrace(t)
+	const size = 1 << 20
+	f := newFixture(t)
+	destination, mapping := f.mapOnB(repeatByte(0, size), pageSize)
+	require.NoError(t, checkLoad(mapping, 0, 0))
+	f.writeFile(f.onA("source"), repeatByte(0, size))
+	writer, source := f.openFile(f.onA("source"), os.O_WRONLY), f.openFile(f.onB("source"), os.O_RDONLY)
+	var value byte
+	f.repeatCalls(func() error {
+		value++
+		_, err := writer.WriteAt([]byte(repeatByte(value, size)), 0)
+		return err
+	})
+	for range 6 {
+		byteCount, err := unix.CopyFileRange(int(source.Fd()), new(int64(0)), int(destination.Fd()), new(int64(0)), size, 0)
+		if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EIO) { // The mount may refuse the splice of a busy file.
+			continue
+		}
+		require.NoError(t, err)
+		copied := readFile(t, f.onA("file"))[:byteCount]
+		knownbug.ExpectIntermittentFailure(t, "page11", func(t require.TestingT) { require.Equal(t, byteCount, strings.Count(copied, copied[:1])) })
 	}
 }
 
