@@ -192,27 +192,37 @@ func (c *testCluster) close() {
 
 func (c *testCluster) start(servers ...*testServer) {
 	for _, s := range servers {
-		host := rpc.ObserveRequests(c.network.NewHost(s.name, rpc.Peer{Role: rpc.RoleMeta, Name: s.name}), func(_ rpc.Peer, method string, _ rpc.Message) {
-			if method == wire.InstallSnapshot.Name() {
-				c.snapshotChunkCount.Add(1)
-			}
-		})
-		s.pool, s.rpcServer = rpc.NewPool(host), rpc.NewServer(nil)
-		node, err := Start(Config{
-			Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
-			FS:         sizedFS{errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)), s},
-			Logger:     slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
-			GroupCount: c.groupCount, ReplicaCount: c.replicaCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
-			Database:        kv.Options{MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)},
-			LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes, LogArchiveBytes: c.archiveBytes,
-		})
-		require.NoError(c.t, err)
-		s.node.Store(node)
-		listener, err := host.Listen(node.sender.Address)
-		require.NoError(c.t, err)
-		rpcServer := s.rpcServer
-		c.goroutines.Go(func() { _ = rpcServer.Serve(listener) })
+		require.NoError(c.t, c.startServer(s))
 	}
+}
+
+func (c *testCluster) startServer(s *testServer) error {
+	host := rpc.ObserveRequests(c.network.NewHost(s.name, rpc.Peer{Role: rpc.RoleMeta, Name: s.name}), func(_ rpc.Peer, method string, _ rpc.Message) {
+		if method == wire.InstallSnapshot.Name() {
+			c.snapshotChunkCount.Add(1)
+		}
+	})
+	s.pool, s.rpcServer = rpc.NewPool(host), rpc.NewServer(nil)
+	node, err := Start(Config{
+		Name: s.name, Members: s.members, Layout: s.layout, Directory: testDirectory, Pool: s.pool, Server: s.rpcServer,
+		FS:         sizedFS{errorfs.Wrap(s.disk, errorfs.InjectorFunc(s.injectDiskFault)), s},
+		Logger:     slog.New(slog.NewTextHandler(testLog{c.t}, nil)).With("server", s.name),
+		GroupCount: c.groupCount, ReplicaCount: c.replicaCount, NewStateMachine: func(uint32) StateMachine { return listMachine{s} },
+		Database:        kv.Options{MemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)},
+		LogSegmentBytes: c.segmentBytes, LogRetentionBytes: c.retentionBytes, LogArchiveBytes: c.archiveBytes,
+	})
+	if err != nil {
+		s.rpcServer.Close()
+		s.pool.Close()
+		c.network.Crash(s.name)
+		return err
+	}
+	s.node.Store(node)
+	listener, err := host.Listen(node.sender.Address)
+	require.NoError(c.t, err)
+	rpcServer := s.rpcServer
+	c.goroutines.Go(func() { _ = rpcServer.Serve(listener) })
+	return nil
 }
 
 // testLog shows the servers' logs only for a failed or verbose test.

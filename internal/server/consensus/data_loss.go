@@ -13,6 +13,10 @@ import (
 	"github.com/blindfs/blindfs/internal/server/disk"
 )
 
+// invalidManifestFileName is an empty file in the state directory. It exists from the detection of an invalid record in the
+// manifest until a start has accepted the database.
+const invalidManifestFileName = "invalid-manifest"
+
 // storedIndex is the applied index below which a group's store cannot be after a restart.
 type storedIndex struct {
 	value uint64
@@ -79,6 +83,23 @@ func (g *Group) checkStoreAgainstLog() (loss error) {
 	return nil
 }
 
+// recordInvalidManifest reports whether this start, or an earlier one that failed, has found an invalid record in the manifest.
+// It precedes kv.Open, which replaces the manifest. A server with peers needs no file, because markDirectoryEmpty records its loss.
+func (n *Node) recordInvalidManifest(stateDirectory string) (isInvalid bool, err error) {
+	fileSystem := n.config.FS
+	isInvalid = disk.HasInvalidManifestRecord(fileSystem, stateDirectory)
+	if len(n.membership.founders) != 1 {
+		return isInvalid, nil
+	}
+	if isInvalid {
+		return true, disk.WriteFile(fileSystem, stateDirectory, invalidManifestFileName, nil)
+	}
+	if _, err = fileSystem.Stat(fileSystem.PathJoin(stateDirectory, invalidManifestFileName)); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // hasUncheckedStore directly follows the replay. It reports whether an earlier release has removed all entries of a group from
 // the log, without recording a stored index. checkStoreAgainstLog then accepts any state of that group's store.
 func (n *Node) hasUncheckedStore() bool {
@@ -119,9 +140,14 @@ func (n *Node) markDirectoryEmpty(loss error) error {
 	for _, g := range n.getGroups() {
 		g.rejoiner.isEmpty = true
 	}
+	return n.removeFileDurably(n.config.Directory, membershipFileName)
+}
+
+// removeFileDurably accepts a missing file.
+func (n *Node) removeFileDurably(directory, name string) error {
 	fileSystem := n.config.FS
-	if err := fileSystem.Remove(fileSystem.PathJoin(n.config.Directory, membershipFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return disk.SyncDirectory(fileSystem, n.config.Directory)
+	return disk.SyncDirectory(fileSystem, directory)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"testing"
@@ -16,8 +17,6 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/disk"
-	"github.com/blindfs/blindfs/internal/server/kv"
-	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // dropLoggedEntries makes a checkpoint after which the log of s has no entry.
@@ -162,7 +161,6 @@ func TestDeletedReplicaIsNoLoss(t *testing.T) {
 	})
 }
 
-// The first start fails, but has replaced the manifest, as kv.Open does here.
 func TestLoneServerRemembersDamagedManifestOfEarlierRelease(t *testing.T) {
 	runCluster(t, clusterOptions{serverCount: 1}, func(t *testing.T, c *testCluster) {
 		s := c.servers[0]
@@ -172,12 +170,34 @@ func TestLoneServerRemembersDamagedManifestOfEarlierRelease(t *testing.T) {
 		}
 		c.crash(s)
 		damageLastManifestRecord(t, s)
-		database, err := kv.Open(s.disk, path.Join(testDirectory, stateDirectoryName), kv.Options{MemoryBytes: 1 << 20})
-		require.NoError(t, err)
-		require.NoError(t, database.Close())
+		markerPath := path.Join(testDirectory, stateDirectoryName, invalidManifestFileName)
+		for range 3 { // The first start replaces the manifest.
+			require.ErrorContains(t, c.startServer(s), markerPath)
+			s.disk = c.copyDisk(s)
+		}
+		require.NoError(t, s.disk.Remove(markerPath))
 		c.start(s)
-		list, err := readList(c.waitForLeader(c.servers, 0).getGroup(0))
-		require.NoError(t, err)
-		knownbug.ExpectIntermittentFailure(t, "seg6-lone", func(t require.TestingT) { require.Equal(t, []string{"a", "b", "c"}, list) })
 	})
+}
+
+func TestLoneServerAcceptsTornManifestThatLogCovers(t *testing.T) {
+	for name, dropEntries := range map[string]func(*testing.T, *testServer){"current release": dropLoggedEntries, "earlier release": dropLoggedEntriesWithoutIndices} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{serverCount: 1}, func(t *testing.T, c *testCluster) {
+				s := c.servers[0]
+				c.commit("a")
+				dropEntries(t, s)
+				c.commit("b")
+				require.NoError(t, s.node.Load().database.Persist())
+				c.crash(s)
+				damageLastManifestRecord(t, s)
+				c.start(s)
+				list, err := readList(c.waitForLeader(c.servers, 0).getGroup(0))
+				require.NoError(t, err)
+				require.Equal(t, []string{"a", "b"}, list)
+				_, err = s.disk.Stat(path.Join(testDirectory, stateDirectoryName, invalidManifestFileName))
+				require.ErrorIs(t, err, fs.ErrNotExist)
+			})
+		})
+	}
 }

@@ -144,7 +144,10 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 		return err
 	}
 	stateDirectory := fs.PathJoin(n.config.Directory, stateDirectoryName)
-	hasInvalidManifest := disk.HasInvalidManifestRecord(fs, stateDirectory)
+	hasInvalidManifest, err := n.recordInvalidManifest(stateDirectory)
+	if err != nil {
+		return err
+	}
 	if n.database, err = kv.Open(fs, stateDirectory, n.config.Database); err != nil {
 		return err
 	}
@@ -157,12 +160,18 @@ func (n *Node) openDirectory(hasIdentityFile bool) (err error) {
 	loss, err := n.openGroups()
 	if loss == nil && hasUncheckedStore && hasInvalidManifest {
 		loss = errcode.New(errcode.Corrupt, "the manifest in %s has an invalid record, and the log does not show how far the database had stored", stateDirectory)
+		if len(n.membership.founders) == 1 {
+			loss = fmt.Errorf("%w; restore the backups or, if a power cut has torn the record, remove %s", loss, fs.PathJoin(stateDirectory, invalidManifestFileName))
+		}
 	}
 	if err = cmp.Or(err, n.database.Err()); err == nil {
 		err = n.openIdentity(hasIdentityFile)
 	}
 	if err == nil && loss != nil {
 		err = n.markDirectoryEmpty(loss)
+	}
+	if err == nil && hasInvalidManifest {
+		err = n.removeFileDurably(stateDirectory, invalidManifestFileName)
 	}
 	if err != nil {
 		return err
