@@ -9,8 +9,9 @@ Found by a model testing durability on real disks.
 - **Cost:** one small record for each group and checkpoint.
 - **Second fix:** an earlier release's log has no such record, so the first start still missed the loss in idle groups. If that log is truncated and has no entry of an assigned group,
   an invalid record in the manifest now makes the directory count as empty. An intact database can be older too, so one that has none of the log's entries gives up its proof of a current disk ([upgrade1](upgrade1-idle-shard-voids-proof.md)).
-- **Its cost:** if such a start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, or a lone server fail once.
+- **Its cost:** if such a start finds no leader while a minority is down, it needs `cluster resume`. A power cut that tore the manifest just before it makes the server catch up as an empty one, and a lone server refuse to start.
   Each start reads the manifest twice.
-- **Open (seg6-lone):** a server without peers refuses that start, but Pebble has then replaced the manifest, so the next one serves the older state. Only a peer could tell the damage from a record that a power cut has torn,
-  so a lasting refusal would also stop an intact cluster. No code was tried. `TestLoneServerRemembersDamagedManifestOfEarlierRelease` is expected to fail, and did in 38 of 40 runs.
-- **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`.
+- **Third fix (seg6-lone):** a server without peers refused that start, but Pebble had then replaced the manifest, so the next one served the older state. It now writes `state/invalid-manifest` before it opens
+  the database, and removes the file once a start has accepted the database. The test's later starts succeeded in 10 of 10 runs without the file, and in 0 of 40 with it. It was not repeated with real processes.
+- **Its cost:** only a peer could tell the damage from a record that a power cut has torn. After such a cut just before the upgrade, the operator has to remove the file, as the error says.
+- **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`, `TestLoneServerRemembersDamagedManifestOfEarlierRelease`, `TestLoneServerAcceptsTornManifestThatLogCovers`.
