@@ -1,5 +1,23 @@
 # The last check of feature level 4
 
+Models ran all of it, on one busy 32-core machine. b454dbbe is the last change of the product. [Its cost](cost-of-level-4.md) was measured separately.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| Recorded calls under faults, by two models that wrote none of the code | 49c4e970 to b454dbbe | Six runs of an outside checker, with restarts and storms, had 842,481 calls and 956 faults, and no loss or wrong answer. Two of them report a violation: the checker planned a `move-shard` from a stale status, and it was rightly refused. The first of those skipped its check of corruption. |
+| Clock jumps, drives, `--write-back`, WebDAV and interrupted procedures | b454dbbe | 30,350 calls pass. |
+| A rolling upgrade of two sites from 1509c7b3, under load and with the mirror running | b454dbbe | 16,874 calls, 32 restarts and 4 switches pass. |
+| The 266 scripts | c667de38 | 248 pass. The others are [13 with an outdated trigger or a limit](regression-scripts.md), [site5](bugs/site5-interrupted-switch.md), whose trigger is gone too, and the open acl7, site11, fs7 (wb1) and lin4. An earlier run showed that raft2 had regressed, which is fixed. |
+| Their controls | c667de38 | 256 pass. The other ten are among those 13. |
+| `TestSeeds` | 77d5f05f to b454dbbe | 10,000 seeds pass, the last 2,500 on b454dbbe. |
+| `TestRandomHistories` | da603d2c to b454dbbe | 1,999 of 2,000 seeds passed. Seed 11 showed [a loss](bugs/site41-failback-loses-keys-of-snapshots.md), which is fixed. 1,200 seeds ran after that fix, including the first 100 again, and pass. |
+| 64 fuzz targets, for 30 to 120 s each | efaf688e; two on b454dbbe | 7 million inputs found no fault of the product, and [one of a target](bugs/fuzz-archive-empty-file-id.md). The four that start a cluster for each input ran only about 30. `FuzzClientRequests` twice stopped as hung on an input that passes alone in 5 s, presumably by Go's limit of 10 s. |
+| pjdfstest, fsx and SQLite, with `--leases off` and with `--leases on --write-back` | bbb69384 | Each mode passes 8,798 checks and 30,000 operations, and SQLite lost none of 630 commits. smbtorture passes 56 of 71, as documented. |
+| The archives of 7213ce6, 3236469, 2009b4a and 1509c7b3, and those of level 4, which da603d2c wrote | c667de38 | All open. Level 4's lack the tombstones of large holes and deferred retirements. |
+| The README's commands in a fresh clone, on 2 cores with an empty build cache | bbb69384 | Both pass. The demo took 324 s and the tests 987 s. |
+
+The recorded calls do not cover full disks, SMB, mappings or nonces, and cover access, backups and sites only in part. Other models tested SMB, mappings, access and sites with their own scripts.
+
 ## Question for many machines
 
 With huge pages restored and the later fixes, is the main job's p99 at full size that of 1509c7b3? And does the backlog after a leader's kill at 40,000/s stay below
