@@ -1,6 +1,6 @@
 # The last check of feature level 4
 
-Models ran all of it, on one busy 32-core machine. b454dbbe is the last change of the product. [Its cost](cost-of-level-4.md) was measured separately.
+Models ran all of it, on one busy 32-core machine. After b454dbbe, the product changed only in [one error](bugs/flaky4-open-loses-cause-of-index-error.md). [Its cost](cost-of-level-4.md) was measured separately.
 
 | Check | Commit | Result |
 | --- | --- | --- |

@@ -182,6 +182,12 @@ func Open(options Options) (*Store, error) {
 			err = errors.Join(err, s.index.Close())
 		}
 		s.indexFS.CloseFiles()
+		// If a background job of Pebble has stopped the store, err only quotes the cause.
+		if len(s.failure) > 0 {
+			if cause := <-s.failure; !errors.Is(err, cause) {
+				err = errors.Join(err, cause)
+			}
+		}
 		return nil, fmt.Errorf("open fragment store %s: %w", options.Directory, err)
 	}
 	s.closeOnce = sync.OnceValue(s.close)
