@@ -50,6 +50,17 @@ func runRingEntries(entry submissionEntry, buffers ...[]byte) (results []int64, 
 		binary.NativeEndian.PutUint32(queues[int(parameters[submissionsField])+4*index:], uint32(index))
 	}
 	binary.NativeEndian.PutUint32(queues[parameters[submissionTailField]:], uint32(count))
+	// A pending signal fails the creation of a worker thread. After a few attempts, the kernel cancels the operation.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allSignals, previousMask unix.Sigset_t
+	for index := range allSignals.Val {
+		allSignals.Val[index] = ^allSignals.Val[index]
+	}
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &allSignals, &previousMask); err != nil {
+		return nil, os.NewSyscallError("rt_sigprocmask", err)
+	}
+	defer unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil) //nolint:errcheck // It fails only for invalid arguments.
 	for binary.NativeEndian.Uint32(queues[parameters[completionTailField]:]) < uint32(count) {
 		if _, _, errno := unix.Syscall6(unix.SYS_IO_URING_ENTER, ring, count, count, getEventsFlag, 0, 0); errno != 0 && errno != unix.EINTR {
 			return nil, errno
