@@ -10,7 +10,7 @@ Models ran all of it, on one busy 32-core machine. After b454dbbe, the product c
 | The 266 scripts | c667de38 | 248 pass. The others are [13 with an outdated trigger or a limit](regression-scripts.md), [site5](bugs/site5-interrupted-switch.md), whose trigger is gone too, and the open acl7, site11, fs7 (wb1) and lin4. An earlier run showed that raft2 had regressed, which is fixed. |
 | Their controls | c667de38 | 256 pass. The other ten are among those 13. |
 | `TestSeeds` | 77d5f05f to b454dbbe | 10,000 seeds pass, the last 2,500 on b454dbbe. |
-| `TestRandomHistories` | da603d2c to b454dbbe | 1,999 of 2,000 seeds passed. Seed 11 showed [a loss](bugs/site41-failback-loses-keys-of-snapshots.md), which is fixed. 1,200 seeds ran after that fix, including the first 100 again, and pass. |
+| `TestRandomHistories` | da603d2c to b454dbbe | 1,999 of 2,000 seeds passed. Seed 11 showed [a loss](bugs/site41-failback-loses-keys-of-snapshots.md), which is fixed. All 2,000 ran again after that fix, and pass. |
 | 64 fuzz targets, for 30 to 120 s each | efaf688e; two on b454dbbe | 7 million inputs found no fault of the product, and [one of a target](bugs/fuzz-archive-empty-file-id.md). The four that start a cluster for each input ran only about 30. `FuzzClientRequests` twice stopped as hung on an input that passes alone in 5 s, presumably by Go's limit of 10 s. |
 | pjdfstest, fsx and SQLite, with `--leases off` and with `--leases on --write-back` | bbb69384 | Each mode passes 8,798 checks and 30,000 operations, and SQLite lost none of 630 commits. smbtorture passes 56 of 71, as documented. |
 | The archives of 7213ce6, 3236469, 2009b4a and 1509c7b3, and those of level 4, which da603d2c wrote | c667de38 | All open. Level 4's lack the tombstones of large holes and deferred retirements. |
