@@ -34,4 +34,19 @@ The mount now replies `EXDEV` only before it changes anything, and only if a spl
 ## page11 (open): the splice mixes generations
 
 A model testing these fixes found it. The kernel splices in steps, so 12 of 27 copies of 1 MiB had several generations of a source that another mount kept rewriting, against 0 of 49 before.
-The fix stays, because the old code lost nearly every concurrent store, with one client. No second fix was tried. `TestCopyIntoMappedFileHasOneGeneration` is expected to fail.
+The fix stays, because the old code lost nearly every concurrent store, with one client. `TestCopyIntoMappedFileHasOneGeneration` is expected to fail.
+
+**Attempt (dropped).** After `EXDEV`, the mount remembered the thread's request. For each `WRITE` of that call, it read the source again, replaced the kernel's data with that,
+and ended the call with a short count once the source's generation had changed (47 lines). The test then passed 10 of 10 runs, and the scripts of page7 to page10 passed once each.
+
+| On real processes, copies of 1 MiB into a mapped file | Without it | With it |
+| --- | --- | --- |
+| Calls with several generations, in three runs of page11's script | 25 of 50 | 0 of 51 |
+| Loops until 1 MiB is copied, with several generations | 8 of 24 | 9 of 20 |
+| Short counts while another client writes only outside the range | 0 of 27 | 11 of 23 |
+| Short counts within one file, with no other client | 0 of 48 | 33 of 33 |
+| Copies of an idle source in 4 s | 46 | 33 |
+
+The last four rows are of one run each. So a program that loops still gets the mix, and one that does not loop gets an incomplete copy where it had a correct one.
+The attempt also needs a traced caller, and changes the path of every `WRITE`.
+Not built: taking all of a call's data from one buffer or pin would avoid the short counts. But no request marks the end of a splice, so that would be held until the handle's release.
