@@ -10,6 +10,6 @@ Leaving it out alone would drop a file that was renamed within its directory, an
 **Regression, copy2.** A model testing that fix found that the rename of a directory then gave 201 without any of its files. The new listing found the directory missing too, and nothing looked for its new name.
 Now every ancestor of a missing entry is listed again, and the whole source once a directory is missing. If the source itself is, the request gets 404.
 
-**Superseded.** The copy could still miss a file that another client moved within the source. [copy3](copy3-webdav-copy-omits-moved-file.md) replaces both fixes.
+**Superseded.** The copy could still miss a file that another client moved within the source. [copy6](copy6-webdav-copy-omits-moved-file.md) replaces both fixes.
 
 **Tests.** `TestCopyOfDirectoryOutlastsRenamesInItsSource`, `TestCopyOmitsNoFileOfRenamedDirectory`.

@@ -1,4 +1,4 @@
-# copy3: a WebDAV `COPY` got 201 without a file that was moved within its source
+# copy6: a WebDAV `COPY` got 201 without a file that was moved within its source
 
 **Found by** a model reading the fixes of [copy1 and copy2](copy1-webdav-copy-of-busy-directory.md). On real processes, one `mv` on a mount made 5 of 8 copies lack the file.
 In simulation, the copy also lacked a file that was renamed onto a name that it had listed, and got 405 after a file and a directory had swapped names.
