@@ -10,6 +10,7 @@ until none has changed (`frontend/dav/copy_listing.go`). The listing is then of 
 
 A tree that never stops changing would always get 503 by that rule, although a directory that gains files is ordinary. So after 8 traversals, the request takes the first that has every inode of those 8,
 except the removed ones and those that stayed outside the tree throughout it. That is no proof: a file that is moved against the order of the traversal during all 9 is omitted.
+`TestCopyOmitsNoFileThatMovesBeforeEachListing` shows that, and is expected to fail. If its moves end after 8 traversals, the copy has the file.
 
 **Rejected**, by reading. A snapshot pauses the volume and needs more than a writer's role. No counter tells a directory's renames from its other changes, and a save through a temporary file is a rename too.
 

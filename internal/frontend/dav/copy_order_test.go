@@ -10,6 +10,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -255,6 +259,50 @@ func TestCopyOfContinuouslyChangingTree(t *testing.T) {
 			require.Contains(t, near.readFilesBelow(destination), "moved")
 			near.requireContent(destination+"/x/saved", "saved")
 		}
+	})
+}
+
+// The file leaves each of two directories just before the server reads that directory's entries.
+func TestCopyOmitsNoFileThatMovesBeforeEachListing(t *testing.T) {
+	var beforeListing atomic.Pointer[func(directory format.FileID)]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if listing, isListing := request.(*wire.ListDirectoryRequest); isListing {
+			if hook := beforeListing.Load(); hook != nil {
+				(*hook)(format.FileID(listing.Directory))
+			}
+		}
+	}
+	runWithTwoServersAndOptions(t, simcluster.Options{Observe: observe}, func(t *testing.T, _ *simcluster.Cluster, distant, near *testServer) {
+		volume, ctx := near.volume, t.Context()
+		require.NoError(t, errors.Join(volume.MkdirAll(ctx, "/source/x", 0o755), volume.WriteFile(ctx, "/source/moved", []byte("moved"), 0o644)))
+		source, err := volume.Inodes().Lookup(ctx, format.RootID, "source")
+		require.NoError(t, err)
+		subdirectory, err := volume.Inodes().Lookup(ctx, source.ID, "x")
+		require.NoError(t, err)
+		var moveCount atomic.Int64
+		beforeListing.Store(new(func(directory format.FileID) {
+			var err error
+			switch directory {
+			case source.ID:
+				err = volume.Rename(ctx, "/source/moved", "/source/x/moved")
+			case subdirectory.ID:
+				err = volume.Rename(ctx, "/source/x/moved", "/source/moved")
+			default:
+				return
+			}
+			if err == nil {
+				moveCount.Add(1)
+			}
+		}))
+		status := <-distant.startRequest("COPY", "/source", http.NoBody, "Destination", "/copy")
+		beforeListing.Store(nil)
+		require.Greater(t, moveCount.Load(), int64(2*minTraversalCount))
+		require.Equal(t, []string{"moved"}, near.readFilesBelow("/source"))
+		require.Contains(t, []int{http.StatusCreated, http.StatusServiceUnavailable}, status)
+		isComplete := status == http.StatusCreated && len(near.readFilesBelow("/copy")) == 1
+		knownbug.ExpectFailure(t, "copy6", func(t require.TestingT) {
+			require.True(t, isComplete || status == http.StatusServiceUnavailable, "the COPY got status %d without the file", status)
+		})
 	})
 }
 

@@ -23,7 +23,12 @@ const distantDelay = 50 * time.Millisecond
 
 // runWithTwoServers serves one volume from the hosts "distant" and "near".
 func runWithTwoServers(t *testing.T, test func(t *testing.T, cluster *simcluster.Cluster, distant, near *testServer)) {
-	options := simcluster.Options{MetaCount: 1, StorageCount: 3, ConfigureStorage: func(config *storage.Config) { config.CapacityBytes = 64 << 30 }}
+	runWithTwoServersAndOptions(t, simcluster.Options{}, test)
+}
+
+// runWithTwoServersAndOptions overrides the server counts and ConfigureStorage of options.
+func runWithTwoServersAndOptions(t *testing.T, options simcluster.Options, test func(t *testing.T, cluster *simcluster.Cluster, distant, near *testServer)) {
+	options.MetaCount, options.StorageCount, options.ConfigureStorage = 1, 3, func(config *storage.Config) { config.CapacityBytes = 64 << 30 }
 	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		newServer := func(host string) *testServer {
 			volume, err := vfs.NewClient(cluster.Dial(host, nil), "").Volume(t.Context(), simcluster.VolumeName)
