@@ -11,5 +11,6 @@
 **Cost.** If the file's attributes or names have changed since the open, its first rename or removal takes one refused commit and about four lookups more. A handle that has missed over 16 changes of other hard links is refused even if its own is intact (relink2, found by a model that tested this fix). That stays, because the history cannot tell that case from a relink.
 
 **Limit.** Continuous changes of attributes would starve such a call. So its fourth attempt requires only the inode, directly after a check of the history. Both steps of the relink would have to fall into that round trip.
+`TestDeleteOnCloseSparesLaterLinkAfterAttributeChanges` shows that for a deletion, and is expected to fail. A relink before the third attempt is detected.
 
 **Tests.** `TestRenameMovesOwnEntryAndNotLaterLinkAtItsOldName` and `TestDeleteOnCloseSparesRestoredFile` failed before. `TestContinuousAttributeChangesStarveNoRenameOrDeletion` and three cases of `TestDeleteOnCloseFollowsItsOwnHardLink` are new.

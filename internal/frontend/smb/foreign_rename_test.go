@@ -2,8 +2,10 @@ package smb_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/blindfs/blindfs/internal/client/winfs"
 	"github.com/blindfs/blindfs/internal/client/winfs/ntstatus"
 	"github.com/blindfs/blindfs/internal/frontend/smb/message"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 	"github.com/blindfs/blindfs/internal/verify/simnet"
@@ -30,7 +34,11 @@ type renameFixture struct {
 }
 
 func runRenameTest(t *testing.T, test func(renameFixture)) {
-	runWithTwoLaptops(t, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
+	runRenameTestWithOptions(t, simcluster.Options{}, test)
+}
+
+func runRenameTestWithOptions(t *testing.T, options simcluster.Options, test func(renameFixture)) {
+	runWithTwoLaptopsAndOptions(t, options, func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop) {
 		time.Sleep(10 * time.Second) // The cluster reaches its feature level.
 		other := openVolume(t, dialWithoutTimeout(cluster, "sdk"))
 		require.NoError(t, other.Mkdir(t.Context(), "/inbox", 0o755))
@@ -263,5 +271,43 @@ func TestContinuousAttributeChangesStarveNoRenameOrDeletion(t *testing.T) {
 		require.NoError(f, file.Close())
 		require.NoError(f, ctx.Err())
 		f.requireNames("/inbox")
+	})
+}
+
+// A change of the modification time fails each of the first three removals. The relink directly precedes the fourth.
+func TestDeleteOnCloseSparesLaterLinkAfterAttributeChanges(t *testing.T) {
+	const relinkAttempt = 4
+	var beforeRemoval atomic.Pointer[func()]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if change, isChange := request.(*wire.ChangeNamespaceRequest); isChange && change.GetRemove() != nil {
+			if hook := beforeRemoval.Load(); hook != nil {
+				(*hook)()
+			}
+		}
+	}
+	runRenameTestWithOptions(t, simcluster.Options{Observe: observe}, func(f renameFixture) {
+		file, ctx := f.openBrief(winfs.DeleteOnClose), f.Context()
+		info, err := f.other.Stat(ctx, "/inbox/brief")
+		require.NoError(f, err)
+		var attemptCount atomic.Int64
+		results := make(chan error, relinkAttempt)
+		beforeRemoval.Store(new(func() {
+			switch attempt := attemptCount.Add(1); {
+			case attempt < relinkAttempt:
+				_, err := f.other.Inodes().SetAttributes(ctx, info.Sys().(*vfs.Attributes).ID, namespace.AttributeChange{ModifyTime: new(time.Unix(attempt, 0))})
+				results <- err
+			case attempt == relinkAttempt:
+				results <- errors.Join(f.other.Rename(ctx, "/inbox/brief", "/inbox/old"), f.other.Link(ctx, "/inbox/old", "/inbox/brief"))
+			}
+		}))
+		require.NoError(f, file.Close())
+		require.Len(f, results, relinkAttempt)
+		for range relinkAttempt {
+			require.NoError(f, <-results)
+		}
+		entries, err := f.other.ReadDir(ctx, "/inbox")
+		require.NoError(f, err)
+		require.Len(f, entries, 1)
+		knownbug.ExpectFailure(f, "relink1", func(t require.TestingT) { require.Equal(t, "brief", entries[0].Name()) })
 	})
 }

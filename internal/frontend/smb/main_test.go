@@ -177,8 +177,12 @@ func readAll(t testing.TB, file *smbclient.File) string {
 
 // runWithTwoLaptops calls test in a synctest bubble. The hosts are "alice" and "bob".
 func runWithTwoLaptops(t *testing.T, test func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop)) {
+	runWithTwoLaptopsAndOptions(t, simcluster.Options{}, test)
+}
+
+func runWithTwoLaptopsAndOptions(t *testing.T, options simcluster.Options, test func(t *testing.T, cluster *simcluster.Cluster, alice, bob *laptop)) {
 	t.Parallel()
-	simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
 		test(t, cluster, startLaptop(t, cluster, "alice"), startLaptop(t, cluster, "bob"))
 	})
 }
