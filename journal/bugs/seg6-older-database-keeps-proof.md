@@ -14,4 +14,5 @@ Found by a model testing durability on real disks.
 - **Third fix (seg6-lone):** a server without peers refused that start, but Pebble had then replaced the manifest, so the next one served the older state. It now writes `state/invalid-manifest` before it opens
   the database, and removes the file once a start has accepted the database. The test's later starts succeeded in 10 of 10 runs without the file, and in 0 of 40 with it. It was not repeated with real processes.
 - **Its cost:** only a peer could tell the damage from a record that a power cut has torn. After such a cut just before the upgrade, the operator has to remove the file, as the error says.
+- **Open:** an older database in which only some stores are current [keeps that proof](upgrade1-idle-shard-voids-proof.md).
 - **Tests:** `TestServerThatHasLostSyncedDataVotesInNoGroup`, `TestUncheckedStoreIsNotProvenCurrent`, `TestDeletedReplicaIsNoLoss`, `TestLoneServerRemembersDamagedManifestOfEarlierRelease`, `TestLoneServerAcceptsTornManifestThatLogCovers`.

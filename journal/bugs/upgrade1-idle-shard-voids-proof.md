@@ -9,6 +9,8 @@
 **Fix** (`hasStoredLoggedEntry`). The proof stays if the database has any entry that the log still has. A checkpoint keeps one full segment of stored entries, so a current database has one.
 An invalid record in the manifest still makes the directory count as empty.
 
-**Limit, by reading.** The stores are written back in one pass, but not atomically. An intact older copy of the database alone, which Pebble had flushed within such a pass, would keep the proof at that one start.
+**Limit (open, as seg6).** The stores are written back in one pass, but not atomically. An intact older copy of the database alone, which Pebble had flushed within such a pass, would keep the proof at that one start.
+By reading, so would one that was flushed after a Raft snapshot, which writes back one store alone.
+`TestPartlyWrittenOlderDatabaseIsNotProvenCurrent` builds such a database, and is expected to fail. It checks the proof, and does not go on to an election. If both stores are older, the proof is void.
 
 **Test.** `TestUncheckedStoreIsNotProvenCurrent`.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,6 +18,8 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
 	"github.com/blindfs/blindfs/internal/server/disk"
+	"github.com/blindfs/blindfs/internal/server/kv"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 )
 
 // dropLoggedEntries makes a checkpoint after which the log of s has no entry.
@@ -33,7 +36,11 @@ func dropLoggedEntriesWithoutIndices(t *testing.T, s *testServer) {
 	time.Sleep(time.Second)
 	n := s.node.Load()
 	require.NoError(t, n.log.Rotate())
-	segment := n.getActiveSegment()
+	dropSegmentsWithoutIndices(t, n, n.getActiveSegment())
+}
+
+// dropSegmentsWithoutIndices makes a checkpoint of the fourth release that removes the log before segment.
+func dropSegmentsWithoutIndices(t *testing.T, n *Node, segment uint64) {
 	for _, g := range n.getGroups() {
 		require.True(t, g.lock())
 		g.writer.writeRecord(nil)
@@ -140,6 +147,56 @@ func TestUncheckedStoreIsNotProvenCurrent(t *testing.T) {
 		require.True(t, restartCleanly())
 		dropLoggedEntries(t, s)
 		require.True(t, restartCleanly())
+	})
+}
+
+// The older database is one that Pebble has flushed between the write-backs of groups 0 and 1.
+func TestPartlyWrittenOlderDatabaseIsNotProvenCurrent(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 3, groupCount: 2}, func(t *testing.T, c *testCluster) {
+		s, statePath := c.servers[0], path.Join(testDirectory, stateDirectoryName)
+		n := s.node.Load()
+		n.RequireFeatureLevel(format.FeatureLevel3)
+		c.commitToShard("a")
+		time.Sleep(2 * registrationInterval)
+		dropLoggedEntriesWithoutIndices(t, s)
+		oldDisk := s.disk.CrashClone(vfs.CrashCloneCfg{})
+		c.commitToShard("b")
+		c.waitUntilCaughtUp(s)
+		time.Sleep(time.Second)
+		require.NoError(t, n.log.Rotate())
+		segment := n.getActiveSegment()
+		c.commit("c")
+		time.Sleep(time.Second)
+
+		oldDatabase, err := kv.Open(oldDisk, statePath, n.config.Database)
+		require.NoError(t, err)
+		store, values := s.getGroup(0).store, map[string][]byte{}
+		require.NoError(t, store.View(func(reader kv.Reader) error {
+			reader.Scan(nil, nil, func(key, value []byte) bool { values[string(key)] = bytes.Clone(value); return true })
+			return nil
+		}))
+		index, term := store.Applied()
+		require.NoError(t, oldDatabase.Store(0).Update(index, term, func(writer kv.Writer) {
+			for key, value := range values {
+				writer.Set([]byte(key), value)
+			}
+		}))
+		oldShardIndex, _ := oldDatabase.Store(1).Applied()
+		shardIndex, _ := s.getGroup(1).store.Applied()
+		require.Less(t, oldShardIndex, shardIndex)
+		require.NoError(t, errors.Join(oldDatabase.Persist(), oldDatabase.Close()))
+
+		dropSegmentsWithoutIndices(t, n, segment)
+		require.NoError(t, n.Close())
+		c.crash(s)
+		require.NoError(t, s.disk.RemoveAll(statePath))
+		_, err = vfs.Clone(oldDisk, s.disk, statePath, statePath, vfs.CloneSync)
+		require.NoError(t, err)
+		c.start(s)
+		hasProof := s.node.Load().continuity.inheritedTopology != nil && !s.getStatus().Empty
+		knownbug.ExpectFailure(t, "seg6", func(t require.TestingT) {
+			require.False(t, hasProof, "the shard's store ends at entry %d, but had stored entry %d", oldShardIndex, shardIndex)
+		})
 	})
 }
 
