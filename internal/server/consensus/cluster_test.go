@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -104,6 +105,8 @@ type testServer struct {
 	applyGate atomic.Pointer[chan struct{}]
 	// isDiskFull fails the writes of all files but the log.
 	isDiskFull atomic.Bool
+	// isManifestUnreadable fails the reads of the database's manifest.
+	isManifestUnreadable atomic.Bool
 	// diskUsage, if set, is what the disk reports.
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 }
@@ -123,6 +126,9 @@ func (f sizedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 func (s *testServer) injectDiskFault(operation errorfs.Op) error {
 	if s.isDiskFull.Load() && operation.Kind == errorfs.OpFileWrite {
 		return syscall.ENOSPC
+	}
+	if s.isManifestUnreadable.Load() && operation.Kind == errorfs.OpFileRead && strings.HasPrefix(path.Base(operation.Path), "MANIFEST-") {
+		return syscall.EIO
 	}
 	isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 	if !isSync || path.Base(path.Dir(operation.Path)) != logDirectoryName {

@@ -87,9 +87,9 @@ func (g *Group) checkStoreAgainstLog() (loss error) {
 // It precedes kv.Open, which replaces the manifest. A server with peers needs no file, because markDirectoryEmpty records its loss.
 func (n *Node) recordInvalidManifest(stateDirectory string) (isInvalid bool, err error) {
 	fileSystem := n.config.FS
-	isInvalid = disk.HasInvalidManifestRecord(fileSystem, stateDirectory)
-	if len(n.membership.founders) != 1 {
-		return isInvalid, nil
+	isInvalid, err = disk.HasInvalidManifestRecord(fileSystem, stateDirectory)
+	if err != nil || len(n.membership.founders) != 1 {
+		return isInvalid, err
 	}
 	if isInvalid {
 		return true, disk.WriteFile(fileSystem, stateDirectory, invalidManifestFileName, nil)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -234,6 +235,22 @@ func TestLoneServerRemembersDamagedManifestOfEarlierRelease(t *testing.T) {
 		}
 		require.NoError(t, s.disk.Remove(markerPath))
 		c.start(s)
+	})
+}
+
+func TestLoneServerStartsAfterFailedReadOfManifest(t *testing.T) {
+	runCluster(t, clusterOptions{serverCount: 1}, func(t *testing.T, c *testCluster) {
+		s := c.servers[0]
+		c.commit("a")
+		dropLoggedEntriesWithoutIndices(t, s)
+		c.crash(s)
+		s.isManifestUnreadable.Store(true)
+		require.ErrorIs(t, c.startServer(s), syscall.EIO)
+		s.isManifestUnreadable.Store(false)
+		c.start(s)
+		list, err := readList(c.waitForLeader(c.servers, 0).getGroup(0))
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, list)
 	})
 }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -72,31 +73,31 @@ func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 }
 
 // HasInvalidManifestRecord reports whether the manifest in directory has a torn or damaged record, which Pebble takes for
-// its end. It precedes OpenPebble, which replaces the manifest, and reports the errors that this function ignores.
-func HasInvalidManifestRecord(fs vfs.FS, directory string) bool {
+// its end. It precedes OpenPebble, which replaces the manifest. A failed read is an error, because it says nothing of the records.
+func HasInvalidManifestRecord(fs vfs.FS, directory string) (bool, error) {
 	description, err := pebble.Peek(directory, fs)
 	if err != nil || !description.Exists {
-		return false
+		return false, nil // OpenPebble creates the directory, or reports the error.
 	}
 	file, err := fs.Open(description.ManifestFilename)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	manifest, err := io.ReadAll(file)
 	if err != nil {
-		return false
+		return false, err
 	}
-	for records := record.NewReader(file, 0); records.Offset() < info.Size(); {
+	for records := record.NewReader(bytes.NewReader(manifest), 0); records.Offset() < int64(len(manifest)); {
 		contents, err := records.Next()
 		if err == nil {
 			_, err = io.Copy(io.Discard, contents)
 		}
 		if err != nil {
-			return true
+			return true, nil
 		}
 	}
-	return false
+	return false, nil
 }
 
 // optionalUsageFS keeps a failed statfs from becoming a background error. Pebble then uses the last result.
