@@ -9,3 +9,9 @@ A removal ended that within 15 s. Nothing is lost.
 Compaction skips a segment whose live blocks exceed three quarters of what is left of those files, so it frees none of them.
 
 **Test.** `TestTruncatesContinueWhileAnotherProgramKeepsDiskFull` is expected to fail: 70 of its 200 truncates succeed.
+
+**Attempt, dropped.** The reserve files always had their maximum, an eighth of the reserve. The test passed, but on real processes the 543rd truncate and the later ones got `ENOSPC`, so the limit only moved.
+The space also broke the bound on disk use (`TestDiskUseConvergesAfterOverwrites`: 25 MB, expected under 12.4 MB), and raised the write amplification to 4.6 (`TestDiskUseStaysBoundedUnderSteadyOverwrites`: under 4).
+`TestCompactionLeavesLastSpaceToTruncates` failed too.
+
+**Left.** A fix probably has to withhold one segment from truncates, so that compaction can always copy a victim. That was not tried.
