@@ -99,13 +99,19 @@ func visitConcurrently[Item any](ctx context.Context, items []Item, visit func(I
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
+// isRemoved reports whether err, from a read of inodes, means that a client has removed that inode. A snapshot never changes,
+// so there it means that the whole snapshot is deleted.
+func isRemoved(inodes *vfs.Inodes, err error) bool {
+	return isMissing(err) && inodes.GetSnapshotID() == 0
+}
+
 // captureEntry reads or pins all that createCopy needs from the source. If a file has been unlinked for longer than
 // the grace period, it takes the one that has its name now.
 func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 	for range maxConditionalAttempts {
 		err := e.captureInode(inodes, entry)
 		switch {
-		case !isMissing(err), entry.parent == format.FileID{}:
+		case !isRemoved(inodes, err), entry.parent == format.FileID{}:
 			return err
 		case entry.info.Mode.IsDir():
 			return nil // Its entries may have been moved, and are still copied.

@@ -106,7 +106,7 @@ func (t *treeListing) readListing(ctx context.Context, listing *directoryListing
 	listing.entries, listing.isValid = nil, true
 	for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
 		page, next, err := t.inodes.ReadDirectory(ctx, listing.directory.ID, cursor)
-		if err != nil && !isMissing(err) {
+		if err != nil && !isRemoved(t.inodes, err) {
 			return err
 		}
 		listing.entries, cursor = append(listing.entries, page...), next
@@ -118,7 +118,7 @@ func (t *treeListing) readListing(ctx context.Context, listing *directoryListing
 // statLinked returns a zero Info for an inode without a name.
 func (t *treeListing) statLinked(ctx context.Context, id format.FileID) (namespace.Info, error) {
 	info, err := t.inodes.Stat(ctx, id)
-	if isMissing(err) || err == nil && info.LinkCount == 0 {
+	if isRemoved(t.inodes, err) || err == nil && info.LinkCount == 0 {
 		return namespace.Info{}, nil
 	}
 	return info, err
