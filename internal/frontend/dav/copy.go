@@ -106,7 +106,7 @@ func isRemoved(inodes *vfs.Inodes, err error) bool {
 }
 
 // captureEntry reads or pins all that createCopy needs from the source. If a file has been unlinked for longer than
-// the grace period, it takes the one that has its name now.
+// the grace period, it takes the one that has its name or path now.
 func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 	for range maxConditionalAttempts {
 		err := e.captureInode(inodes, entry)
@@ -116,7 +116,7 @@ func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 		case entry.info.Mode.IsDir():
 			return nil // Its entries may have been moved, and are still copied.
 		}
-		entry.info, err = inodes.Lookup(e.ctx, entry.parent, path.Base(entry.destination))
+		entry.info, err = e.findSuccessor(inodes, entry)
 		if err != nil && !isMissing(err) {
 			return err
 		}
@@ -125,6 +125,20 @@ func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 		}
 	}
 	return errFileKeepsChanging
+}
+
+// findSuccessor returns the inode that has the name of entry in its listed directory. If there is none, that directory
+// can have been replaced too, so it returns the one that has the path of entry.
+func (e *exchange) findSuccessor(inodes *vfs.Inodes, entry *copiedEntry) (namespace.Info, error) {
+	info, err := inodes.Lookup(e.ctx, entry.parent, path.Base(entry.destination))
+	if !isMissing(err) {
+		return info, err
+	}
+	successor, err := e.volume.Lstat(e.ctx, path.Join(e.copySource, strings.TrimPrefix(entry.destination, e.destination)))
+	if err != nil {
+		return namespace.Info{}, err
+	}
+	return inodes.Stat(e.ctx, getAttributes(successor).ID)
 }
 
 func (e *exchange) captureInode(inodes *vfs.Inodes, entry *copiedEntry) error {
