@@ -118,9 +118,10 @@ func (f *fileSystem) refreshKernelSize(ctx context.Context, file *node, threadID
 }
 
 // restoreKernelSize precedes the reply to an open or a lock. It resets a size that a raise cannot correct.
+// The reset also confirms a hole. A fault cannot wait for that if its thread holds the inode's lock, as in a write from a mapping.
 func (f *fileSystem) restoreKernelSize(ctx context.Context, file *node, threadID uint32) error {
 	defer file.confirmSizeGeneration()
-	if !file.kernel.needsReset() || f.resetKernelSize(ctx, file) == nil {
+	if !file.kernel.needsReset() && !f.mayWaitForHole(ctx, file) || f.resetKernelSize(ctx, file) == nil {
 		return nil
 	}
 	// Only the calls that need a lower size have to fail, in lowerKernelSize.

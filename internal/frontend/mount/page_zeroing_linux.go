@@ -23,6 +23,18 @@ type zeroedRange struct {
 	start, end uint64
 	// isEvicting is set while the handler drops the file's pages before its reply.
 	isEvicting bool
+	// call is the thread's system call, or nil if it is unknown. Only a reply to FALLOCATE has it.
+	call *caller.SystemCall
+}
+
+// inspectThread returns the state of the thread of r. isInCall is false if it is known not to be blocked in r.call,
+// and hasReturned is set if it is blocked in another call.
+func (r zeroedRange) inspectThread() (state byte, isInCall, hasReturned bool) {
+	if state = caller.ReadThreadState(r.threadID); r.call == nil {
+		return state, true, false
+	}
+	call, isBlocked := caller.PollSystemCall(r.threadID)
+	return state, isBlocked && call == *r.call, isBlocked && call != *r.call
 }
 
 // recordHole precedes the reply to a FALLOCATE that zeroes hole.
@@ -30,6 +42,21 @@ func (k *kernelInode) recordHole(hole *zeroedRange) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.pendingHole = hole
+}
+
+// confirmHole notes that the reply to the FALLOCATE of origin has been applied.
+func (k *kernelInode) confirmHole(origin requestOrigin) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.pendingHole != nil && k.pendingHole.requestOrigin == origin {
+		k.pendingHole = nil
+	}
+}
+
+func (k *kernelInode) hasPendingHole() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.pendingHole != nil
 }
 
 // getZeroedRange returns the range of the reply that may not have been applied. For SETATTR, that spans the sizes that the kernel can have.
@@ -73,7 +100,29 @@ func (f *fileSystem) finishZeroing(file *node, hole zeroedRange) {
 	if file.kernel.recordHole(&evicted); file.kernel.hasCachedPages.Load() {
 		f.synchronizeFile(file)
 	}
+	if call, isTraced := caller.ReadSystemCall(hole.threadID); isTraced {
+		hole.call = &call
+	}
 	file.kernel.recordHole(&hole)
+}
+
+// hasForeignChangeSinceZeroing reports whether another client can have written bytes that the last SETATTR or FALLOCATE zeroes.
+func (f *fileSystem) hasForeignChangeSinceZeroing(ctx context.Context, file *node) (bool, error) {
+	sinceGeneration := file.zeroingGeneration.Load()
+	current, err := f.volume.StatContent(ctx, file.id)
+	if err != nil {
+		return false, err
+	}
+	return f.volume.HasForeignChange(ctx, file.id, sinceGeneration, current)
+}
+
+// mayWaitForHole reports whether a later READ can wait for the reply to a FALLOCATE. After an error, that READ repeats the lookup.
+func (f *fileSystem) mayWaitForHole(ctx context.Context, file *node) bool {
+	if !file.kernel.hasPendingHole() {
+		return false
+	}
+	hasForeignChange, err := f.hasForeignChangeSinceZeroing(ctx, file)
+	return err == nil && hasForeignChange
 }
 
 // waitForZeroing returns nil once no recorded reply can zero another client's bytes in data.
@@ -85,17 +134,16 @@ func (f *fileSystem) waitForZeroing(ctx context.Context, file *node, read *pageR
 		return nil
 	}
 	// This mount's own stores into a zeroed range follow the reply, or overlap its call. A write from their page could not wait for the probe.
-	sinceGeneration := file.zeroingGeneration.Load()
-	current, err := f.volume.StatContent(ctx, file.id)
-	if err != nil {
-		return err
-	}
-	if hasForeignChange, err := f.volume.HasForeignChange(ctx, file.id, sinceGeneration, current); err != nil || !hasForeignChange {
+	if hasForeignChange, err := f.hasForeignChangeSinceZeroing(ctx, file); err != nil || !hasForeignChange {
 		return err
 	}
 	for startTime := time.Now(); zeroed.affectsRead(read, data); zeroed = file.kernel.getZeroedRange() {
-		state, elapsed := caller.ReadThreadState(zeroed.threadID), time.Since(startTime)
-		if zeroed.isEvicting || state == 'D' && elapsed > pageLockTimeout || elapsed > setAttrTimeout {
+		state, isInCall, hasReturned := zeroed.inspectThread()
+		if hasReturned {
+			file.kernel.confirmHole(zeroed.requestOrigin)
+			continue
+		}
+		if elapsed := time.Since(startTime); zeroed.isEvicting || state == 'D' && isInCall && elapsed > pageLockTimeout || elapsed > setAttrTimeout {
 			if state == 'R' && !zeroed.isEvicting {
 				return read.refuseLastPage(fmt.Errorf("a concurrent call of thread %d can erase the cached bytes from offset %d to %d", zeroed.threadID, zeroed.start, zeroed.end))
 			}

@@ -37,6 +37,13 @@ func ReadSystemCall(threadID uint32) (call SystemCall, ok bool) {
 	return WaitForSystemCall(ctx, threadID)
 }
 
+// PollSystemCall returns the call in which any thread is blocked now. It also fails if the thread is runnable.
+func PollSystemCall(threadID uint32) (call SystemCall, ok bool) {
+	var buffer [256]byte
+	line, _ := readTraceFile(threadID, "syscall", buffer[:])
+	return parseSystemCall(line)
+}
+
 // WaitForSystemCall returns the call in which a thread is blocked. It fails unless this process may
 // trace the thread. The thread must await the reply to the current request, or it may never block.
 func WaitForSystemCall(ctx context.Context, threadID uint32) (call SystemCall, ok bool) {
