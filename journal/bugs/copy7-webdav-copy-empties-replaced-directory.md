@@ -6,8 +6,13 @@
 
 **Cause.** Above 8,192 entries, a listed file can be unlinked for longer than the grace period before its capture. The request then looked for its successor only in the listed directory, which was removed too.
 
-**Fix.** If that directory lacks the name, the request takes the file that has the listed path (`findSuccessor`). If the root itself was removed, it fails with 404, as before.
+**Fix.** If that directory lacks the name but the listed path exists, the request fails with 503 (`findSuccessor`).
 
-**Cost.** One lookup of a path for each file that was removed before its capture.
+**Failed attempt (copy9).** The first fix copied the file at that path. A model found that this put the files of a directory with mode 0700, or behind a new symbolic link, into one with the listed mode.
 
-**Test.** `TestCopyTakesFilesOfSuccessorOfRemovedDirectory` failed before.
+**The same mistake (copy10).** That model also removed the whole source during the copy, and got 201 with 1,159 of 11,008 files, because only the first batch read the root.
+The request now fails with 404 if the source is missing when it would omit a file.
+
+**Cost.** Two lookups of paths for each file that was removed before its capture. Such a request also gets 404 if its source was only renamed.
+
+**Test.** `TestCopyFailsIfDirectoryIsReplacedOrSourceIsRemoved` failed before.

@@ -106,7 +106,7 @@ func isRemoved(inodes *vfs.Inodes, err error) bool {
 }
 
 // captureEntry reads or pins all that createCopy needs from the source. If a file has been unlinked for longer than
-// the grace period, it takes the one that has its name or path now.
+// the grace period, it takes the one that has its name now.
 func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 	for range maxConditionalAttempts {
 		err := e.captureInode(inodes, entry)
@@ -127,18 +127,23 @@ func (e *exchange) captureEntry(inodes *vfs.Inodes, entry *copiedEntry) error {
 	return errFileKeepsChanging
 }
 
-// findSuccessor returns the inode that has the name of entry in its listed directory. If there is none, that directory
-// can have been replaced too, so it returns the one that has the path of entry.
+// findSuccessor returns the inode that has the name of entry in its listed directory. An error for which isMissing holds lets the
+// copy omit entry. A file at its path in another directory is not copied, because that directory can have a narrower mode.
 func (e *exchange) findSuccessor(inodes *vfs.Inodes, entry *copiedEntry) (namespace.Info, error) {
 	info, err := inodes.Lookup(e.ctx, entry.parent, path.Base(entry.destination))
 	if !isMissing(err) {
 		return info, err
 	}
-	successor, err := e.volume.Lstat(e.ctx, path.Join(e.copySource, strings.TrimPrefix(entry.destination, e.destination)))
-	if err != nil {
-		return namespace.Info{}, err
+	name := path.Join(e.path, strings.TrimPrefix(entry.destination, e.destination))
+	if _, err = e.volume.Lstat(e.ctx, name); err == nil {
+		return info, newStatusError(http.StatusServiceUnavailable, "%q or its directory was replaced during the copy; repeat the request", name)
 	}
-	return inodes.Stat(e.ctx, getAttributes(successor).ID)
+	if _, rootErr := e.volume.Stat(e.ctx, e.path); isMissing(rootErr) {
+		return info, newStatusError(http.StatusNotFound, "the source %q was removed during the copy", e.path)
+	} else if rootErr != nil {
+		return info, rootErr
+	}
+	return info, err
 }
 
 func (e *exchange) captureInode(inodes *vfs.Inodes, entry *copiedEntry) error {

@@ -2,6 +2,7 @@ package dav
 
 import (
 	"errors"
+	"net/http"
 	"path"
 	"testing"
 	"time"
@@ -11,9 +12,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 )
 
-// Between the listing and the capture, another tree takes the name of a directory, and the old one is removed.
-func TestCopyTakesFilesOfSuccessorOfRemovedDirectory(t *testing.T) {
-	for _, replaced := range []string{"/source/x/y", "/source/x"} {
+// Between the listing and a later batch of captures, a subdirectory is replaced, or the source is removed.
+func TestCopyFailsIfDirectoryIsReplacedOrSourceIsRemoved(t *testing.T) {
+	for replaced, expectedStatus := range map[string]int{"/source/x/y": http.StatusServiceUnavailable, "/source/x": http.StatusServiceUnavailable, "/source": http.StatusNotFound} {
 		runWithSimulatedServer(t, func(s *testServer) {
 			volume, ctx := s.volume, s.Context()
 			writeFiles := func(contents string, names ...string) {
@@ -27,13 +28,17 @@ func TestCopyTakesFilesOfSuccessorOfRemovedDirectory(t *testing.T) {
 			require.NoError(s, err)
 			entries, err := listTree(ctx, volume.Inodes(), &copiedEntry{info: source, destination: "/copy"})
 			require.NoError(s, errors.Join(err, volume.Rename(ctx, replaced, "/old")))
-			writeFiles("new", "kept")
+			if replaced != "/source" {
+				writeFiles("new", "kept")
+			}
 			require.NoError(s, volume.RemoveAll(ctx, "/old"))
 			time.Sleep(time.Minute)
 			e := &exchange{ctx: ctx, volume: routedVolume{Volume: volume}, request: s.newRequest("COPY", "/source", nil), path: "/source", copySource: "/source", destination: "/copy"}
-			require.NoError(s, e.copyEntries(volume.Inodes(), entries, true, false), replaced)
-			require.Equal(s, []string{"new"}, s.readFilesBelow("/copy"), replaced)
-			s.requireContent("/copy/x/y/kept", "new")
+			require.NoError(s, volume.Mkdir(ctx, "/copy", 0o755)) // The first batch has copied the root.
+			err = e.copyEntries(volume.Inodes(), entries[1:], true, false)
+			require.Error(s, err, replaced)
+			require.Equal(s, expectedStatus, getStatus(err), "%s: %v", replaced, err)
+			require.Empty(s, s.readFilesBelow("/copy"), replaced)
 		})
 	}
 }
