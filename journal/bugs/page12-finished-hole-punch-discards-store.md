@@ -11,7 +11,7 @@ and any runnable state for a stall. That probe takes a round trip, and cannot ge
 **Fix.**
 
 - An open or a lock runs the probe first if a hole is unconfirmed and another client has changed the file since (`mayWaitForHole`). That needs no right to trace.
-- The mount records the system call of the punch. A thread that is blocked in another call has returned, and only a sleep in the recorded call counts as a wait for the page (`inspectThread`).
+- The mount records the system call of the punch. A thread that is blocked in another call has returned. So has one that has exited, which a model found missing (page13, `ExitedThread`). Only a sleep in the recorded call counts as a wait for the page (`inspectThread`).
 
 **The other replies.** A reply to `chmod` zeroes only between two sizes, and an open or a lock already confirms it once they differ. The finder's matrix of thread states and uses failed only after a punch.
 By reading, truncates and `copy_file_range` have no such wait: the first is omitted from it, and page9 removed that of the second.

@@ -67,12 +67,18 @@ func TestWriteFromMappingAfterFinishedHolePunch(t *testing.T) {
 func TestStoreAfterFinishedHolePunch(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	skipUnlessMountsMayTrace(t)
-	f := newFixture(t)
+	root := newFixture(t)
+	root.runCase("SleepingThread", func(f *fixture) { testStoreAfterFinishedHolePunch(f, func() { <-f.Context().Done() }) })
+	root.runCase("ExitedThread", func(f *fixture) { testStoreAfterFinishedHolePunch(f, func() {}) })
+}
+
+func testStoreAfterFinishedHolePunch(f *fixture, followingWork func()) {
+	t := f.T
 	stopped := startMount(t, f.cluster, "--leases=off")
 	f.writeFile(f.onA("buffer"), "w")
-	buffer := f.mapShared(f.openFile(stopped.path+"/buffer", os.O_RDWR), 1)
+	buffer := f.mapShared(f.openFile(stopped.path+"/"+f.directory+"/buffer", os.O_RDWR), 1)
 	file, mapping := f.mapOnB("............", 12)
-	f.punchAndOverwrite(file, func() { <-t.Context().Done() })
+	f.punchAndOverwrite(file, followingWork)
 
 	descriptor, result := int(file.Fd()), make(chan error, 1)
 	f.runWhileStopped(stopped.command.Process.Pid, func() {

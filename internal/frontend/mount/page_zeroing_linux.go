@@ -28,13 +28,13 @@ type zeroedRange struct {
 }
 
 // inspectThread returns the state of the thread of r. isInCall is false if it is known not to be blocked in r.call,
-// and hasReturned is set if it is blocked in another call.
+// and hasReturned is set if it is blocked in another call or has exited.
 func (r zeroedRange) inspectThread() (state byte, isInCall, hasReturned bool) {
 	if state = caller.ReadThreadState(r.threadID); r.call == nil {
 		return state, true, false
 	}
 	call, isBlocked := caller.PollSystemCall(r.threadID)
-	return state, isBlocked && call == *r.call, isBlocked && call != *r.call
+	return state, isBlocked && call == *r.call, isBlocked && call != *r.call || caller.HasExited(r.threadID)
 }
 
 // recordHole precedes the reply to a FALLOCATE that zeroes hole.
