@@ -19,6 +19,9 @@ import (
 // maxAttempts bounds the attempts of a step of a promotion.
 const maxAttempts = 5
 
+// errPrimaryReturned means that the primary's epoch exceeds the one that the switch starts. Its return skips that one.
+var errPrimaryReturned error = errcode.New(errcode.InvalidArgument, "the switch has failed, because the primary has returned to service after its fence")
+
 // retryStep repeats step after a transient failure.
 func retryStep(ctx context.Context, step func() error) (err error) {
 	for attempt := 1; ; attempt++ {
@@ -40,11 +43,25 @@ func Promote(ctx context.Context, standby *client.Client) (volumes []*wire.Mirro
 	case site.Role == wire.Site_FENCED:
 		return nil, errcode.New(errcode.InvalidArgument, "the cluster is a fenced former primary; if its successor is lost, add --fenced")
 	}
-	return promoteStandby(ctx, standby, site, false)
+	return promoteStandby(ctx, standby, site, nil)
 }
 
-func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site, isPlanned bool) (volumes []*wire.MirroredVolume, err error) {
-	epoch := site.GetNextEpoch()
+// promoteStandby is planned if fenced, the primary, is not nil. Any call can outlast an outage of the standby, during which an operator
+// may return the primary to service. So each change of the standby's role directly follows a check of the primary.
+func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site, fenced *client.Client) (volumes []*wire.MirroredVolume, err error) {
+	epoch, isPlanned := site.GetNextEpoch(), fenced != nil
+	changeRole := func(command *wire.SiteCommand) (*wire.SiteResponse, error) {
+		if isPlanned {
+			primary, err := GetSite(ctx, fenced)
+			if err != nil {
+				return nil, fmt.Errorf("primary: %w; if it is lost, run 'blindfs mirror promote' in the standby", err)
+			}
+			if primary.Epoch > epoch {
+				return nil, errPrimaryReturned
+			}
+		}
+		return changeSite(ctx, standby, command)
+	}
 	err = retryStep(ctx, func() error {
 		if site, err := GetSite(ctx, standby); err != nil || site.Role == wire.Site_PRIMARY && site.Epoch == epoch {
 			return err
@@ -52,7 +69,7 @@ func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site
 		sessionID, err := standby.GetSessionID(ctx)
 		var begun *wire.SiteResponse
 		if err == nil {
-			begun, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: isPlanned}})
+			begun, err = changeRole(&wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_BeginPromotion{BeginPromotion: isPlanned}})
 		}
 		if err == nil {
 			volumes, err = ListVolumes(ctx, standby)
@@ -61,7 +78,7 @@ func promoteStandby(ctx context.Context, standby *client.Client, site *wire.Site
 			err = rollBackRounds(ctx, standby, sessionID, volumes)
 		}
 		if err == nil {
-			_, err = changeSite(ctx, standby, &wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_FinishPromotion{FinishPromotion: epoch}})
+			_, err = changeRole(&wire.SiteCommand{Session: sessionID, Command: &wire.SiteCommand_FinishPromotion{FinishPromotion: epoch}})
 			standby.DiscardSession(sessionID)
 		}
 		return err
@@ -154,12 +171,16 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 	epoch := m.site.Epoch
 	if m.site.Role != wire.Site_PRIMARY {
 		epoch = m.site.GetNextEpoch()
-		if _, err := promoteStandby(ctx, standby, m.site, true); err != nil {
+		if _, err := promoteStandby(ctx, standby, m.site, primary); err != nil {
 			return 0, err
 		}
 	}
 	downtime = time.Since(fenceTime)
-	_ = fenceSite(ctx, primary, m.site.ClusterId, epoch) // It is fenced already, and the next mirror repeats this.
+	// It is fenced already, and the next mirror repeats this.
+	learned, err := changeSite(ctx, primary, &wire.SiteCommand{PeerId: m.site.ClusterId, Command: &wire.SiteCommand_LearnEpoch{LearnEpoch: epoch}})
+	if err == nil && learned.Site.Epoch > epoch {
+		return 0, fmt.Errorf("%w, but the standby is promoted too; if both clusters are fenced, run 'blindfs mirror promote --fenced' in the one with the newer changes", errPrimaryReturned)
+	}
 	return downtime, nil
 }
 

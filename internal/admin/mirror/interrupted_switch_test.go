@@ -1,0 +1,93 @@
+package mirror_test
+
+// Switches that are interrupted after their fence, and what operators do meanwhile.
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/blindfs/blindfs/internal/admin/mirror"
+	"github.com/blindfs/blindfs/internal/protocol/errcode"
+	"github.com/blindfs/blindfs/internal/protocol/rpc"
+	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/longtest"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+)
+
+// startSwitch returns while a switch from east waits for the read leases, after its last copy.
+func (p *pair) startSwitch(ctx context.Context) <-chan error {
+	primary, standby, result := p.dialOperator(p.east), p.dial(p.west), make(chan error, 1)
+	go func() {
+		_, err := mirror.Switch(ctx, primary, standby, mirror.Options{})
+		result <- err
+	}()
+	p.waitUntil("the primary is fenced", func() bool { return p.getSite(p.east).Role == wire.Site_FENCED })
+	time.Sleep(wire.ReadLeaseDuration / 2)
+	return result
+}
+
+// promoteFenced also confirms every volume.
+func (p *pair) promoteFenced(c *simcluster.Cluster) {
+	require.NoError(p.t, mirror.PromoteFenced(p.t.Context(), p.dialOperator(c)))
+	p.confirm(c, "")
+}
+
+func TestWaitingSwitchLeavesReturnedPrimaryInService(t *testing.T) {
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		result := p.startSwitch(t.Context())
+		p.west.CrashAll()
+		p.promoteFenced(p.east)
+		startAll(p.west)
+		require.ErrorContains(t, <-result, "has returned to service")
+		require.Equal(t, wire.Site_STANDBY, p.getSite(p.west).Role)
+		require.NoError(t, p.openDefault(p.east).WriteFile(t.Context(), "/brief", []byte("new"), 0o644))
+		expected := readTree(t, p.openDefault(p.east))
+		p.switchSites(p.east, p.west)
+		require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+	})
+}
+
+func TestWaitingSwitchPromotesNoStandbyOfLostPrimary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runSmallPair(t, simcluster.Options{}, func(t *testing.T, p *pair) {
+		_, bob := p.east.AddMember(p.dial(p.east), simcluster.VolumeName, "bob", wire.Role_WRITER)
+		result := p.startSwitch(t.Context())
+		p.west.CrashAll()
+		p.promoteFenced(p.east)
+		require.NoError(t, p.dial(p.east).Revoke(t.Context(), simcluster.VolumeName, "bob", ""))
+		p.east.CrashAll()
+		startAll(p.west)
+		require.ErrorIs(t, <-result, errcode.Unavailable)
+		_, err := mirror.Promote(t.Context(), p.dialOperator(p.west))
+		require.NoError(t, err)
+		require.ErrorContains(t, p.openAs(p.west, bob), "mirror confirm")
+	})
+}
+
+func TestSwitchFailsIfPrimaryReturnsDuringPromotion(t *testing.T) {
+	for name, expectedRole := range map[string]wire.Site_Role{"at its beginning": wire.Site_PROMOTING, "at its end": wire.Site_FENCED} {
+		t.Run(name, func(t *testing.T) {
+			var returnPrimary atomic.Pointer[func()]
+			observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+				command, _ := request.(*wire.SiteCommand)
+				if command.GetBeginPromotion() && expectedRole == wire.Site_PROMOTING || command.GetFinishPromotion() != 0 {
+					if run := returnPrimary.Swap(nil); run != nil {
+						(*run)()
+					}
+				}
+			}
+			runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+				operator := p.dialOperator(p.east)
+				returnPrimary.Store(new(func() { assert.NoError(t, mirror.PromoteFenced(t.Context(), operator)) }))
+				require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "has returned to service")
+				time.Sleep(5 * time.Second)
+				require.Equal(t, expectedRole, p.getSite(p.west).Role)
+			})
+		})
+	}
+}
