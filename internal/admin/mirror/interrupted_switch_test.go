@@ -91,3 +91,52 @@ func TestSwitchFailsIfPrimaryReturnsDuringPromotion(t *testing.T) {
 		})
 	}
 }
+
+// runAfterInterruptedSwitch calls test with the tree of east, which is fenced, while west has standbyRole.
+func runAfterInterruptedSwitch(t *testing.T, standbyRole wire.Site_Role, test func(t *testing.T, p *pair, expected map[string]string)) {
+	var interrupt atomic.Pointer[context.CancelFunc]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		if command, _ := request.(*wire.SiteCommand); command.GetBeginPromotion() && standbyRole == wire.Site_STANDBY || command.GetFinishPromotion() != 0 {
+			if cancel := interrupt.Swap(nil); cancel != nil {
+				command.Command = nil
+				(*cancel)()
+			}
+		}
+	}
+	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+		volume := p.openDefault(p.east)
+		require.NoError(t, volume.WriteFile(t.Context(), "/brief", []byte("old"), 0o644))
+		expected := readTree(t, volume)
+		ctx, cancel := context.WithCancel(t.Context())
+		interrupt.Store(&cancel)
+		_, err := mirror.Switch(ctx, p.dialOperator(p.east), p.dial(p.west), mirror.Options{})
+		require.Error(t, err)
+		require.Equal(t, standbyRole, p.getSite(p.west).Role)
+		test(t, p, expected)
+	})
+}
+
+func TestRepeatedSwitchCopiesLostBlocksAgain(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runAfterInterruptedSwitch(t, wire.Site_STANDBY, func(t *testing.T, p *pair, expected map[string]string) {
+		eraseStorage(p.west)
+		p.switchSites(p.east, p.west)
+		require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+		p.checkBlocks(p.west)
+	})
+}
+
+func TestRepeatedSwitchRefusesStandbyThatLacksBlocks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for _, role := range []wire.Site_Role{wire.Site_STANDBY, wire.Site_PROMOTING} {
+		t.Run(role.String(), func(t *testing.T) {
+			runAfterInterruptedSwitch(t, role, func(t *testing.T, p *pair, _ map[string]string) {
+				eraseStorage(p.east)
+				eraseStorage(p.west)
+				require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "is known to have every block")
+				require.Equal(t, role, p.getSite(p.west).Role)
+				require.NoError(t, p.trySwitch(p.east, p.west, mirror.Options{AllowsDifferences: true}))
+			})
+		})
+	}
+}

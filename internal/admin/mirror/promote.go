@@ -130,6 +130,9 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		}
 		if hasBegunPromotion(primarySite, standbySite) {
 			m.site, fenceTime = standbySite, cmp.Or(fenceTime, time.Now())
+			if standbySite.Role == wire.Site_PROMOTING {
+				return m.verifyBlocksAfterFence(ctx)
+			}
 			return nil
 		}
 		if err := m.attach(ctx, true); err != nil {
@@ -138,10 +141,12 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		if _, err := m.catchUp(ctx); err != nil {
 			return err
 		}
-		if primarySite.Role != wire.Site_FENCED { // Otherwise an earlier attempt has, and no cluster serves.
-			if err := m.verifyStandby(ctx); err != nil {
-				return err
-			}
+		verify := m.verifyStandby
+		if primarySite.Role == wire.Site_FENCED {
+			verify = m.verifyBlocksAfterFence
+		}
+		if err := verify(ctx); err != nil {
+			return err
 		}
 		// The second pass copies only what has changed during the first.
 		for range 2 {

@@ -48,8 +48,7 @@ func (m *mirror) verifyStandby(ctx context.Context) error {
 	if count, err := m.completeGroups(ctx); err != nil {
 		return err
 	} else if count > 0 {
-		m.options.Logger.Warn("the standby may lack blocks", "placement_group_count", count)
-		differences = append(differences, fmt.Sprintf("no storage server of the standby is known to have every block of %d placement groups", count))
+		differences = append(differences, m.reportIncompleteGroups(count))
 	}
 	if len(differences) == 0 || m.options.AllowsDifferences {
 		return nil
@@ -57,6 +56,26 @@ func (m *mirror) verifyStandby(ctx context.Context) error {
 	return errcode.New(errcode.InvalidArgument,
 		"the clusters have %d differences, so the standby is not promoted (%s); remove those snapshots or damaged files, mirror to an empty standby, or add --allow-differences",
 		len(differences), strings.Join(differences[:min(len(differences), maxNamedDifferences)], "; "))
+}
+
+// verifyBlocksAfterFence replaces verifyStandby while no cluster serves. An earlier attempt has compared the metadata, but the standby
+// may have lost blocks since.
+func (m *mirror) verifyBlocksAfterFence(ctx context.Context) error {
+	count, err := m.completeGroups(ctx)
+	if err != nil || count == 0 {
+		return err
+	}
+	if difference := m.reportIncompleteGroups(count); !m.options.AllowsDifferences {
+		return errcode.New(errcode.InvalidArgument,
+			"%s, so it is not promoted, and the primary stays fenced; repeat the switch once those servers run, add --allow-differences, or run 'blindfs mirror promote --fenced' in the primary", difference)
+	}
+	return nil
+}
+
+// reportIncompleteGroups logs the difference, and returns its description.
+func (m *mirror) reportIncompleteGroups(count int) string {
+	m.options.Logger.Warn("the standby may lack blocks", "placement_group_count", count)
+	return fmt.Sprintf("no storage server of the standby is known to have every block of %d placement groups", count)
 }
 
 // comparison describes how the standby's copy of a volume, which has a checkpoint, differs from its source.
@@ -98,7 +117,7 @@ func (m *mirror) findDifferences(ctx context.Context, comparisons ...comparison)
 // completeGroups returns the number of the standby's placement groups that stay incomplete after a refill.
 func (m *mirror) completeGroups(ctx context.Context) (incompleteCount int, err error) {
 	groups, err := m.waitForCompleteGroups(ctx)
-	if err == nil && len(groups) > 0 {
+	if err == nil && len(groups) > 0 && m.site.Role != wire.Site_PROMOTING { // That role takes no block.
 		if err := m.refillGroups(ctx, groups); err != nil {
 			m.options.Logger.Warn("the search for blocks that the standby has lost failed", "error", err)
 		}
