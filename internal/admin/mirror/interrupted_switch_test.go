@@ -140,3 +140,22 @@ func TestRepeatedSwitchRefusesStandbyThatLacksBlocks(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalOfHalfPromotedStandbyNamesWorkingSteps(t *testing.T) {
+	runAfterInterruptedSwitch(t, wire.Site_PROMOTING, func(t *testing.T, p *pair, _ map[string]string) {
+		ctx := t.Context()
+		p.promoteFenced(p.east)
+		require.ErrorContains(t, mirror.Run(ctx, p.dialOperator(p.east), p.dial(p.west), mirror.Options{}), "has begun a promotion")
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "has begun a promotion")
+		volume := p.openDefault(p.east)
+		require.NoError(t, volume.WriteFile(ctx, "/brief", []byte("new"), 0o644))
+		expected := readTree(t, volume)
+
+		_, err := mirror.Promote(ctx, p.dialOperator(p.west))
+		require.NoError(t, err)
+		p.waitUntil("the primary is fenced", func() bool { return p.getSite(p.east).Role == wire.Site_FENCED })
+		p.promoteFenced(p.east)
+		p.switchSites(p.east, p.west)
+		require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+	})
+}

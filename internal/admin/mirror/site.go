@@ -126,6 +126,10 @@ func describePeer(ctx context.Context, c *client.Client, site *wire.Site) (*wire
 
 var errRivals error = errcode.New(errcode.InvalidArgument, "both clusters were promoted, so both are fenced; run 'blindfs mirror promote --fenced' in the one with the newer changes, and fail back")
 
+var errHalfPromoted error = errcode.New(errcode.InvalidArgument, "the standby has begun a promotion, so it cannot follow the primary, which has returned to service; "+
+	"run 'blindfs mirror detach', and mirror to an empty cluster; or, with an outage, run 'blindfs mirror promote' in the standby, "+
+	"and if that fences the primary, run 'blindfs mirror promote --fenced' and 'blindfs mirror confirm' in the primary, and fail back")
+
 // checkPair fails unless standby can follow primary. It fences the one that the other has succeeded, and returns the standby's site.
 // It changes a cluster only if that has the other as its peer, and if primary has no third one.
 func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site, takesOver bool) (*wire.Site, error) {
@@ -156,6 +160,8 @@ func (m *mirror) checkPair(ctx context.Context, primary, standby *wire.Site, tak
 		return nil, ErrPromoted
 	case !isPaired && (standby.VolumeCount > 0 || standby.IsUsed || standby.PeerId != 0):
 		return nil, errcode.New(errcode.InvalidArgument, "the standby has or has had volumes or another peer, expected an empty cluster; create one with --standby-of")
+	case isPaired && standby.Role == wire.Site_PROMOTING:
+		return nil, errHalfPromoted
 	case isPaired && standby.Role != wire.Site_STANDBY:
 		return m.prepareFailback(ctx, primary, takesOver)
 	}
