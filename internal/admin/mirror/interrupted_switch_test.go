@@ -4,6 +4,7 @@ package mirror_test
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -157,5 +158,62 @@ func TestRefusalOfHalfPromotedStandbyNamesWorkingSteps(t *testing.T) {
 		p.promoteFenced(p.east)
 		p.switchSites(p.east, p.west)
 		require.Equal(t, expected, readTree(t, p.openDefault(p.west)))
+	})
+}
+
+// runWithFencedRivals calls test once both sites were promoted, and are fenced in one epoch.
+func runWithFencedRivals(t *testing.T, test func(t *testing.T, p *pair)) {
+	runAfterInterruptedSwitch(t, wire.Site_STANDBY, func(t *testing.T, p *pair, _ map[string]string) {
+		p.promoteFenced(p.east)
+		_, err := mirror.Promote(t.Context(), p.dialOperator(p.west))
+		require.NoError(t, err)
+		p.waitUntilBothFenced()
+		test(t, p)
+	})
+}
+
+func (p *pair) waitUntilBothFenced() {
+	p.waitUntil("both sites are fenced", func() bool {
+		return p.getSite(p.east).Role == wire.Site_FENCED && p.getSite(p.west).Role == wire.Site_FENCED
+	})
+}
+
+func TestLaterPromotionOfFencedRivalFencesEarlierOne(t *testing.T) {
+	runWithFencedRivals(t, func(t *testing.T, p *pair) {
+		p.promoteFenced(p.east)
+		time.Sleep(5 * time.Second)
+		p.east.CrashAll()
+		p.promoteFenced(p.west)
+		startAll(p.east)
+		p.requireRefusal(p.dial(p.east))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, p.openDefault(p.west).WriteFile(t.Context(), "/brief", []byte("west"), 0o644))
+	})
+}
+
+func TestPrimariesOfOneEpochAreFencedUntilOperatorChooses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	runWithFencedRivals(t, func(t *testing.T, p *pair) {
+		ctx := t.Context()
+		p.east.Net.Partition(listHosts(p.east), listHosts(p.west))
+		trees := map[*simcluster.Cluster]map[string]string{}
+		for index, c := range []*simcluster.Cluster{p.east, p.west} {
+			p.promoteFenced(c)
+			volume := p.openDefault(c)
+			require.NoError(t, volume.WriteFile(ctx, "/brief", []byte{byte(index)}, 0o644))
+			trees[c] = readTree(t, volume)
+		}
+		require.Equal(t, p.getSite(p.east).Epoch, p.getSite(p.west).Epoch)
+		p.east.Net.Heal()
+		p.waitUntilBothFenced()
+
+		p.promoteFenced(p.west)
+		require.Equal(t, trees[p.west], readTree(t, p.openDefault(p.west)))
+		options := mirror.Options{BackupDirectory: t.TempDir()}
+		require.NoError(t, p.trySwitch(p.west, p.east, options))
+		require.Equal(t, trees[p.west], readTree(t, p.openDefault(p.east)))
+		backups, err := os.ReadDir(options.BackupDirectory)
+		require.NoError(t, err)
+		require.Len(t, backups, 1, "west lacks the key of east's confirmation")
 	})
 }

@@ -59,9 +59,12 @@ func (s *Site) CheckStandby(clusterID uint64) error {
 	return nil
 }
 
-// IsRivalOf reports whether one of two paired clusters is a primary in the epoch that the other has skipped. Their epochs then
-// do not tell which was promoted last.
+// IsRivalOf reports whether one of two paired clusters is a primary in the epoch that the other has skipped, or has started too.
+// Their epochs then do not tell which was promoted last.
 func (s *Site) IsRivalOf(peer *Site) bool {
+	if s.Role == Site_PRIMARY && peer.Role == Site_PRIMARY && s.Epoch == peer.Epoch {
+		return s.Epoch > 0 // A standby is a primary of epoch 0 until it first follows.
+	}
 	hasSkipped := func(later, earlier *Site) bool {
 		return later.SkippedEpoch != 0 && later.Epoch == later.SkippedEpoch+1 && earlier.Epoch == later.SkippedEpoch && earlier.Role == Site_PRIMARY
 	}

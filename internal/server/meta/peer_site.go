@@ -157,8 +157,11 @@ func (s *Server) followPeerReports(ctx context.Context, reports <-chan *wire.Sit
 	}
 }
 
+// mustFence reports whether site must learn an epoch from peer. A site that is fenced already learns that of a serving successor,
+// so that its own promotion starts a higher one.
 func mustFence(site, peer *wire.Site) bool {
-	return site.Role == wire.Site_PRIMARY && site.GetFencingEpoch(peer) > site.Epoch
+	hasSuccessor := site.Role == wire.Site_FENCED && !site.IsPlanned && peer.Role == wire.Site_PRIMARY
+	return (site.Role == wire.Site_PRIMARY || hasSuccessor) && site.GetFencingEpoch(peer) > site.Epoch
 }
 
 func (s *Server) hasMoved(site, peer *wire.Site) bool {
