@@ -16,6 +16,7 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/errcode"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/verify/knownbug"
 	"github.com/blindfs/blindfs/internal/verify/longtest"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
 )
@@ -147,7 +148,9 @@ func TestRefusalOfHalfPromotedStandbyNamesWorkingSteps(t *testing.T) {
 		ctx := t.Context()
 		p.promoteFenced(p.east)
 		require.ErrorContains(t, mirror.Run(ctx, p.dialOperator(p.east), p.dial(p.west), mirror.Options{}), "has begun a promotion")
-		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "has begun a promotion")
+		refusal := p.trySwitch(p.east, p.west, mirror.Options{})
+		knownbug.ExpectFailure(t, "switch3", func(t require.TestingT) { require.NoError(t, refusal) })
+		require.ErrorContains(t, refusal, "has begun a promotion")
 		volume := p.openDefault(p.east)
 		require.NoError(t, volume.WriteFile(ctx, "/brief", []byte("new"), 0o644))
 		expected := readTree(t, volume)
