@@ -7,5 +7,5 @@ Found by a model testing the mirror.
 - **Fix:** it still skips the metadata, which the standby cannot lose unnoticed, but checks and refills the blocks. If some stay missing, it refuses and names `promote --fenced` and `--allow-differences`.
 - **Failed:** a refill of a standby whose promotion has begun. Its storage servers refused the puts, so in that role the switch only checks and refuses.
 - **Limit:** as in a first switch, a loss after the check goes unnoticed. The fenced primary then still has the blocks.
-- **Cost:** one status call if the standby is complete. Otherwise up to 60 s and the refill, without service.
+- **Cost:** one status call if the standby is complete. Otherwise up to 60 s and the refill, without service. On real processes the switch often refused after its refill, as a first switch does, and succeeded 30 s later. The likely cause is the backoff of the reconciliation in the standby, which exceeds the wait.
 - **Test:** `TestRepeatedSwitchCopiesLostBlocksAgain`, `TestRepeatedSwitchRefusesStandbyThatLacksBlocks`.
