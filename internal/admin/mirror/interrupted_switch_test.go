@@ -94,6 +94,28 @@ func TestSwitchFailsIfPrimaryReturnsDuringPromotion(t *testing.T) {
 	}
 }
 
+func TestSwitchFencesNoPrimaryThatReturnsDuringLastCopy(t *testing.T) {
+	var isFenced atomic.Bool
+	var returnPrimary atomic.Pointer[func()]
+	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
+		command, _ := request.(*wire.SiteCommand)
+		if _, isFence := command.GetCommand().(*wire.SiteCommand_Fence); isFence {
+			isFenced.Store(true)
+		} else if _, isCopy := request.(*wire.ReadCatalogRequest); isCopy && isFenced.Load() {
+			if run := returnPrimary.Swap(nil); run != nil {
+				(*run)()
+			}
+		}
+	}
+	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
+		operator := p.dialOperator(p.east)
+		returnPrimary.Store(new(func() { assert.NoError(t, mirror.PromoteFenced(t.Context(), operator)) }))
+		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "has returned to service")
+		require.Equal(t, wire.Site_PRIMARY, p.getSite(p.east).Role)
+		p.switchSites(p.east, p.west)
+	})
+}
+
 // runAfterInterruptedSwitch calls test with the tree of east, which is fenced, while west has standbyRole.
 func runAfterInterruptedSwitch(t *testing.T, standbyRole wire.Site_Role, test func(t *testing.T, p *pair, expected map[string]string)) {
 	var interrupt atomic.Pointer[context.CancelFunc]

@@ -19,7 +19,7 @@ import (
 // maxAttempts bounds the attempts of a step of a promotion.
 const maxAttempts = 5
 
-// errPrimaryReturned means that the primary's epoch exceeds the one that the switch starts. Its return skips that one.
+// errPrimaryReturned means that the primary was promoted during a switch. Its epoch then exceeds the one that the switch starts.
 var errPrimaryReturned error = errcode.New(errcode.InvalidArgument, "the switch has failed, because the primary has returned to service after its fence")
 
 // retryStep repeats step after a transient failure.
@@ -123,7 +123,15 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 	options.Volumes = nil
 	m := newMirror(primary, standby, options)
 	var fenceTime time.Time
+	var firstSite *wire.Site // The switch fences the primary only in this epoch.
 	err = retryStep(ctx, func() error {
+		if firstSite == nil {
+			site, err := GetSite(ctx, primary)
+			if err != nil {
+				return fmt.Errorf("primary: %w", err)
+			}
+			firstSite = site
+		}
 		primarySite, standbySite, err := m.getSites(ctx)
 		if err != nil {
 			return err
@@ -137,6 +145,9 @@ func Switch(ctx context.Context, primary, standby *client.Client, options Option
 		}
 		if err := m.attach(ctx, true); err != nil {
 			return err
+		}
+		if m.site.Epoch != firstSite.Epoch {
+			return errPrimaryReturned
 		}
 		if _, err := m.catchUp(ctx); err != nil {
 			return err
