@@ -95,6 +95,11 @@ func TestSwitchFailsIfPrimaryReturnsDuringPromotion(t *testing.T) {
 }
 
 func TestSwitchFencesNoPrimaryThatReturnsDuringLastCopy(t *testing.T) {
+	t.Run("attached", func(t *testing.T) { testReturnDuringLastCopy(t, false) })
+	t.Run("detached", func(t *testing.T) { testReturnDuringLastCopy(t, true) })
+}
+
+func testReturnDuringLastCopy(t *testing.T, detachesStandby bool) {
 	var isFenced atomic.Bool
 	var returnPrimary atomic.Pointer[func()]
 	observe := func(_ *simcluster.Node, _ rpc.Peer, request rpc.Message) {
@@ -109,9 +114,17 @@ func TestSwitchFencesNoPrimaryThatReturnsDuringLastCopy(t *testing.T) {
 	}
 	runSmallPair(t, simcluster.Options{Observe: observe}, func(t *testing.T, p *pair) {
 		operator := p.dialOperator(p.east)
-		returnPrimary.Store(new(func() { assert.NoError(t, mirror.PromoteFenced(t.Context(), operator)) }))
+		returnPrimary.Store(new(func() {
+			if assert.NoError(t, mirror.PromoteFenced(t.Context(), operator)) && detachesStandby {
+				assert.NoError(t, mirror.Detach(t.Context(), operator))
+			}
+		}))
 		require.ErrorContains(t, p.trySwitch(p.east, p.west, mirror.Options{}), "has returned to service")
-		require.Equal(t, wire.Site_PRIMARY, p.getSite(p.east).Role)
+		site := p.getSite(p.east)
+		require.Equal(t, wire.Site_PRIMARY, site.Role)
+		if detachesStandby {
+			knownbug.ExpectFailure(t, "switch6", func(t require.TestingT) { require.Zero(t, site.PeerId) })
+		}
 		p.switchSites(p.east, p.west)
 	})
 }
