@@ -4,6 +4,6 @@ Found by a tester (a model), with real processes. It was a regression of [seg6-l
 
 - **Symptom:** the manifest was unreadable during the first start after the upgrade from 1509c7b3. Every later start on the healed disk failed, and advised restoring the backups.
 - **Cause:** `HasInvalidManifestRecord` took any error for an invalid record, and `state/invalid-manifest` kept that result.
-- **Fix:** it reads the whole manifest before it parses it. A failed read fails only that start.
+- **Fix:** it reads the whole manifest before it parses it. A failed read fails only that start. So does a failed listing of the directory, which by a second tester's reading could hide a damaged manifest.
 - **Cost:** a start briefly holds the manifest in memory.
-- **Test:** `TestLoneServerStartsAfterFailedReadOfManifest`, which fails without the fix. The tester's script and its control pass.
+- **Tests:** `TestLoneServerStartsAfterFailedReadOfManifest` and `TestManifestCheckReportsUnreadableDirectory`, which fail without the fix. The tester's script and its control pass.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -76,8 +77,10 @@ func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 // its end. It precedes OpenPebble, which replaces the manifest. A failed read is an error, because it says nothing of the records.
 func HasInvalidManifestRecord(fs vfs.FS, directory string) (bool, error) {
 	description, err := pebble.Peek(directory, fs)
-	if err != nil || !description.Exists {
-		return false, nil // OpenPebble creates the directory, or reports the error.
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil || !description.Exists {
+		return false, err
 	}
 	file, err := fs.Open(description.ManifestFilename)
 	if err != nil {
