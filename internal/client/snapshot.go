@@ -44,19 +44,19 @@ func (c *Client) ApproveRelease(ctx context.Context, snapshot *wire.SnapshotRefe
 }
 
 // DeleteSnapshot adds the proof of this client's device to reference.
-func (c *Client) DeleteSnapshot(ctx context.Context, reference *wire.SnapshotReference) (err error) {
-	if reference.DeviceProof, err = c.SignSupportedDeviceProof(ctx, reference.Volume); err == nil {
-		_, err = session.CallCluster(ctx, c.Client, wire.DeleteSnapshot, reference)
-	}
-	return err
+func (c *Client) DeleteSnapshot(ctx context.Context, reference *wire.SnapshotReference) error {
+	return c.CallWithDeviceProof(ctx, reference.Volume, &reference.DeviceProof, func() error {
+		_, err := session.CallCluster(ctx, c.Client, wire.DeleteSnapshot, reference)
+		return err
+	})
 }
 
 // SetSnapshotSchedule adds the proof of this client's device to schedule.
-func (c *Client) SetSnapshotSchedule(ctx context.Context, schedule *wire.SnapshotSchedule) (err error) {
-	if schedule.DeviceProof, err = c.SignSupportedDeviceProof(ctx, schedule.Volume); err == nil {
-		_, err = session.CallCluster(ctx, c.Client, wire.SetSnapshotSchedule, schedule)
-	}
-	return err
+func (c *Client) SetSnapshotSchedule(ctx context.Context, schedule *wire.SnapshotSchedule) error {
+	return c.CallWithDeviceProof(ctx, schedule.Volume, &schedule.DeviceProof, func() error {
+		_, err := session.CallCluster(ctx, c.Client, wire.SetSnapshotSchedule, schedule)
+		return err
+	})
 }
 
 // CreateSnapshot records the whole volume as it is at one instant during the call.

@@ -17,8 +17,22 @@ func (c *Client) SignDeviceProof(volume uint64) []byte {
 	return chain.SignDeviceProof(volume, c.config.Identity.SigningKey())
 }
 
-// SignSupportedDeviceProof is SignDeviceProof, but returns nil below feature level 3.
-func (c *Client) SignSupportedDeviceProof(ctx context.Context, volume uint64) ([]byte, error) {
+// CallWithDeviceProof sets proof, a field of the request that call sends. That field exists only from feature level 3, which
+// can begin while the request is under way. So a denied request without a proof is repeated if it can have one now.
+func (c *Client) CallWithDeviceProof(ctx context.Context, volume uint64, proof *[]byte, call func() error) (err error) {
+	if *proof, err = c.signSupportedDeviceProof(ctx, volume); err != nil {
+		return err
+	}
+	if err = call(); *proof == nil && errcode.GetCode(err) == errcode.PermissionDenied {
+		if *proof, _ = c.signSupportedDeviceProof(ctx, volume); *proof != nil {
+			return call()
+		}
+	}
+	return err
+}
+
+// signSupportedDeviceProof is SignDeviceProof, but returns nil below feature level 3.
+func (c *Client) signSupportedDeviceProof(ctx context.Context, volume uint64) ([]byte, error) {
 	if !c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
 		if err := c.refreshCluster(ctx); err != nil || !c.HasCachedMetaFeatureLevel(format.FeatureLevel3) {
 			return nil, err
@@ -69,9 +83,8 @@ func (c *Client) PurgeVolume(ctx context.Context, name string) error {
 		return err
 	}
 	request := &wire.EndDeletionRequest{Volume: volume.Id, PurgeTime: volume.PurgeTime, Purge: true}
-	if request.DeviceProof, err = c.SignSupportedDeviceProof(ctx, volume.Id); err != nil {
+	return c.CallWithDeviceProof(ctx, volume.Id, &request.DeviceProof, func() error {
+		_, err := CallCluster(ctx, c, wire.EndDeletion, request)
 		return err
-	}
-	_, err = CallCluster(ctx, c, wire.EndDeletion, request)
-	return err
+	})
 }

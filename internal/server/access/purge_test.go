@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/blindfs/blindfs/internal/client"
 	"github.com/blindfs/blindfs/internal/client/clienttest"
@@ -14,7 +15,9 @@ import (
 	"github.com/blindfs/blindfs/internal/protocol/format"
 	"github.com/blindfs/blindfs/internal/protocol/rpc"
 	"github.com/blindfs/blindfs/internal/protocol/wire"
+	"github.com/blindfs/blindfs/internal/server/meta"
 	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 func TestOnlyVolumeAdministratorMakesDeletionFinal(t *testing.T) {
@@ -89,6 +92,42 @@ func TestOperatorErasesOnlyItsOwnSnapshots(t *testing.T) {
 			_, err = operator.GetSnapshot(ctx, record.Id, reference.Name)
 			require.ErrorIs(t, err, errcode.NotFound)
 		}
+	})
+}
+
+// The client omits its proof at feature level 2, and its request arrives at a level that requires one.
+func TestSnapshotDeletionSpansUpgrade(t *testing.T) {
+	maxLevel := uint32(format.FeatureLevel2)
+	options := simcluster.Options{ConfigureMeta: func(config *meta.Config) { config.Cluster.MaxFeatureLevel = new(maxLevel) }}
+	simcluster.Run(t, options, func(t *testing.T, cluster *simcluster.Cluster) {
+		ctx, administrator := t.Context(), cluster.Dial("administrator", nil)
+		operator := cluster.Dial("unused", func(config *client.Config) {
+			config.Identity, config.Network = nil, cluster.Net.NewHost("operator", rpc.Peer{Role: rpc.RoleClient, Name: "operator"})
+		})
+		record, err := administrator.FetchVolume(ctx, simcluster.VolumeName)
+		require.NoError(t, err)
+		info, err := session.CallCluster(ctx, operator.Client, wire.CreateSnapshot, &wire.CreateSnapshotRequest{Volume: record.Id, Name: "monday", Token: 1})
+		require.NoError(t, err)
+
+		const oneWayDelay = 100 * time.Millisecond
+		cluster.Net.SetHostFaults("administrator", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+		var group errgroup.Group
+		group.Go(func() error {
+			return administrator.DeleteSnapshot(ctx, &wire.SnapshotReference{Volume: record.Id, Name: info.Name, Id: info.Id})
+		})
+		time.Sleep(5 * oneWayDelay / 2) // The client has read the level.
+		cluster.Net.Isolate("administrator")
+		maxLevel = format.CurrentFeatureLevel
+		for _, node := range cluster.Meta {
+			node.Stop()
+			node.Start()
+		}
+		time.Sleep(10 * time.Second)
+		require.NoError(t, operator.RequireMetaFeatureLevel(ctx, maxLevel, "the test"))
+		cluster.Net.Heal()
+		require.NoError(t, group.Wait())
+		_, err = operator.GetSnapshot(ctx, record.Id, info.Name)
+		require.ErrorIs(t, err, errcode.NotFound)
 	})
 }
 
