@@ -6,13 +6,16 @@
 
 **Cause.** Above 8,192 entries, a listed file can be unlinked for longer than the grace period before its capture. The request then looked for its successor only in the listed directory, which was removed too.
 
-**Fix.** If that directory lacks the name but the listed path exists, the request fails with 503 (`findSuccessor`).
+**Fix.** If that directory lacks the name, but another one has its path and that name, the request fails with 503 (`findSuccessor`).
 
 **Failed attempt (copy9).** The first fix copied the file at that path. A model found that this put the files of a directory with mode 0700, or behind a new symbolic link, into one with the listed mode.
 
 **The same mistake (copy10).** That model also removed the whole source during the copy, and got 201 with 1,159 of 11,008 files, because only the first batch read the root.
-The request now fails with 404 if the source is missing when it would omit a file.
+The request now fails with 404 if the source is unlinked when it would omit a file.
 
-**Cost.** Two lookups of paths for each file that was removed before its capture. Such a request also gets 404 if its source was only renamed.
+**Second failed attempt (copy11, copy12).** The next fix looked only at paths. A third model got 503 for a lock file that was created again between the two lookups, and 201 with 1,023 of 11,000 files
+when a new directory had taken the removed source's name. Both checks now compare IDs.
 
-**Test.** `TestCopyFailsIfDirectoryIsReplacedOrSourceIsRemoved` failed before.
+**Cost.** Up to three more lookups for each file that was removed before its capture.
+
+**Tests.** `TestCopyFailsIfDirectoryIsReplacedOrSourceIsRemoved`, `TestCopyFollowsItsSourceByID` and `TestCopySucceedsBesideRecreatedFile` failed before.

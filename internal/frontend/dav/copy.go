@@ -28,10 +28,10 @@ const (
 
 // copiedEntry is a file, directory or symbolic link of the source.
 type copiedEntry struct {
-	// parent is the directory in the source. It is zero for the root.
-	parent      format.FileID
-	info        namespace.Info
-	destination string
+	// parent is the directory in the source, and root is the source. Both are zero for the root.
+	parent, root format.FileID
+	info         namespace.Info
+	destination  string
 	// captureEntry sets the remaining fields. isMissing is set if another client has removed the file since its listing.
 	isMissing  bool
 	attributes map[string][]byte
@@ -134,14 +134,19 @@ func (e *exchange) findSuccessor(inodes *vfs.Inodes, entry *copiedEntry) (namesp
 	if !isMissing(err) {
 		return info, err
 	}
-	name := path.Join(e.path, strings.TrimPrefix(entry.destination, e.destination))
-	if _, err = e.volume.Lstat(e.ctx, name); err == nil {
-		return info, newStatusError(http.StatusServiceUnavailable, "%q or its directory was replaced during the copy; repeat the request", name)
-	}
-	if _, rootErr := e.volume.Stat(e.ctx, e.path); isMissing(rootErr) {
+	if root, err := statLinked(e.ctx, inodes, entry.root); err != nil {
+		return info, err
+	} else if root.LinkCount == 0 {
 		return info, newStatusError(http.StatusNotFound, "the source %q was removed during the copy", e.path)
-	} else if rootErr != nil {
-		return info, rootErr
+	}
+	name := path.Join(e.path, strings.TrimPrefix(entry.destination, e.destination))
+	if directory, statErr := e.volume.Stat(e.ctx, path.Dir(name)); statErr != nil {
+		return info, statErr
+	} else if getAttributes(directory).ID == entry.parent {
+		return info, err
+	}
+	if _, err = e.volume.Lstat(e.ctx, name); err == nil {
+		err = newStatusError(http.StatusServiceUnavailable, "the directory of %q was replaced during the copy; repeat the request", name)
 	}
 	return info, err
 }

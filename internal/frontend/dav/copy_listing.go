@@ -86,7 +86,7 @@ func (t *treeListing) traverse(ctx context.Context) error {
 				if t.directories[child.Info.ID] != nil || child.Info.Mode.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 					continue // It is a directory that has moved and is listed twice, or a special file.
 				}
-				entry := &copiedEntry{parent: parent.info.ID, info: child.Info, destination: path.Join(parent.destination, child.Name)}
+				entry := &copiedEntry{parent: parent.info.ID, root: t.root.info.ID, info: child.Info, destination: path.Join(parent.destination, child.Name)}
 				if t.entries = append(t.entries, entry); child.Info.Mode.IsDir() {
 					addDirectory(child.Info)
 					subdirectories = append(subdirectories, entry)
@@ -116,9 +116,9 @@ func (t *treeListing) readListing(ctx context.Context, listing *directoryListing
 }
 
 // statLinked returns a zero Info for an inode without a name.
-func (t *treeListing) statLinked(ctx context.Context, id format.FileID) (namespace.Info, error) {
-	info, err := t.inodes.Stat(ctx, id)
-	if isRemoved(t.inodes, err) || err == nil && info.LinkCount == 0 {
+func statLinked(ctx context.Context, inodes *vfs.Inodes, id format.FileID) (namespace.Info, error) {
+	info, err := inodes.Stat(ctx, id)
+	if isRemoved(inodes, err) || err == nil && info.LinkCount == 0 {
 		return namespace.Info{}, nil
 	}
 	return info, err
@@ -128,7 +128,7 @@ func (t *treeListing) statLinked(ctx context.Context, id format.FileID) (namespa
 func (t *treeListing) invalidateChangedDirectories(ctx context.Context) (bool, error) {
 	listings := slices.Collect(maps.Values(t.directories))
 	err := visitConcurrently(ctx, listings, func(listing *directoryListing) error {
-		info, err := t.statLinked(ctx, listing.directory.ID)
+		info, err := statLinked(ctx, t.inodes, listing.directory.ID)
 		if err == nil && info.LinkCount == 0 && listing.directory.ID == t.root.info.ID {
 			return errcode.New(errcode.NotFound, "the source was removed during its listing")
 		}
@@ -143,7 +143,7 @@ func (t *treeListing) invalidateChangedDirectories(ctx context.Context) (bool, e
 func (t *treeListing) hasMovedInode(ctx context.Context, absent []format.FileID, changeIndexes map[format.FileID]uint64) (hasMoved bool, err error) {
 	var mutex sync.Mutex
 	err = visitConcurrently(ctx, absent, func(id format.FileID) error {
-		info, err := t.statLinked(ctx, id)
+		info, err := statLinked(ctx, t.inodes, id)
 		if err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func (t *treeListing) isOutsideDirectory(ctx context.Context, info namespace.Inf
 		if info.Parent == format.RootID {
 			return true, nil
 		}
-		info, err = t.statLinked(ctx, info.Parent)
+		info, err = statLinked(ctx, t.inodes, info.Parent)
 	}
 	return false, err
 }

@@ -4,12 +4,17 @@ import (
 	"errors"
 	"net/http"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/blindfs/blindfs/internal/client/vfs"
 	"github.com/blindfs/blindfs/internal/protocol/format"
+	"github.com/blindfs/blindfs/internal/verify/simcluster"
+	"github.com/blindfs/blindfs/internal/verify/simnet"
 )
 
 // Between the listing and a later batch of captures, a subdirectory is replaced, or the source is removed.
@@ -39,6 +44,57 @@ func TestCopyFailsIfDirectoryIsReplacedOrSourceIsRemoved(t *testing.T) {
 			require.Error(s, err, replaced)
 			require.Equal(s, expectedStatus, getStatus(err), "%s: %v", replaced, err)
 			require.Empty(s, s.readFilesBelow("/copy"), replaced)
+		})
+	}
+}
+
+// listSourceWithExpiredFile lists /source/x/file, and calls remove, which unlinks it. It returns the rest of the copy, after the grace period.
+func listSourceWithExpiredFile(s *testServer, remove func() error) (finishCopy func() error) {
+	volume, ctx := s.volume, s.Context()
+	require.NoError(s, errors.Join(volume.MkdirAll(ctx, "/source/x", 0o755), volume.WriteFile(ctx, "/source/x/file", nil, 0o644), volume.Mkdir(ctx, "/copy", 0o755)))
+	source, err := volume.Inodes().Lookup(ctx, format.RootID, "source")
+	require.NoError(s, err)
+	entries, err := listTree(ctx, volume.Inodes(), &copiedEntry{info: source, destination: "/copy"})
+	require.NoError(s, errors.Join(err, remove()))
+	time.Sleep(time.Minute)
+	e := &exchange{ctx: ctx, volume: routedVolume{Volume: volume}, request: s.newRequest("COPY", "/source", nil), path: "/source", copySource: "/source", destination: "/copy"}
+	return func() error { return e.copyEntries(volume.Inodes(), entries[1:], true, false) }
+}
+
+func TestCopyFollowsItsSourceByID(t *testing.T) {
+	for removed, expectedStatus := range map[string]int{"/old": http.StatusNotFound, "/old/x/file": 0} {
+		runWithSimulatedServer(t, func(s *testServer) {
+			volume, ctx := s.volume, s.Context()
+			err := listSourceWithExpiredFile(s, func() error {
+				if err := errors.Join(volume.Rename(ctx, "/source", "/old"), volume.RemoveAll(ctx, removed)); err != nil || removed != "/old" {
+					return err
+				}
+				return volume.Mkdir(ctx, "/source", 0o755)
+			})()
+			if expectedStatus == 0 {
+				require.NoError(s, err)
+			} else {
+				require.Error(s, err)
+				require.Equal(s, expectedStatus, getStatus(err), err)
+			}
+		})
+	}
+}
+
+// The file is created between each two requests of the copy.
+func TestCopySucceedsBesideRecreatedFile(t *testing.T) {
+	const oneWayDelay = 100 * time.Millisecond
+	for index := range time.Duration(8) {
+		simcluster.Run(t, simcluster.Options{}, func(t *testing.T, cluster *simcluster.Cluster) {
+			s := newTestServer(t, vfs.NewClient(cluster.Dial("dav", nil), ""))
+			other, err := vfs.NewClient(cluster.Dial("other", nil), "").Volume(t.Context(), strings.ToLower(t.Name()))
+			require.NoError(t, err)
+			finishCopy := listSourceWithExpiredFile(s, func() error { return s.volume.RemoveAll(t.Context(), "/source/x/file") })
+			cluster.Net.SetHostFaults("dav", simnet.Faults{MinDelay: oneWayDelay, MaxDelay: oneWayDelay})
+			var group errgroup.Group
+			group.Go(finishCopy)
+			time.Sleep(2 * oneWayDelay * index)
+			require.NoError(t, errors.Join(other.WriteFile(t.Context(), "/source/x/file", nil, 0o644), group.Wait()), "round trip %d", index)
 		})
 	}
 }
