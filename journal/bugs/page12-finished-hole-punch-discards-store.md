@@ -21,7 +21,7 @@ By reading, truncates and `copy_file_range` have no such wait: the first is omit
 **Tests.** `TestStoreAfterFinishedHolePunch` and `TestWriteFromMappingAfterFinishedHolePunch/AfterOpen` failed before. The finder's script now has 0 failures in 6 trials in both modes.
 
 **Remains (open).** Without an open or a lock after the other client's write, a write from the file's own mapping gets `EFAULT` while the punch's thread keeps running. `WithoutOpenOrLock` is expected to fail.
-A mount that may not trace that thread keeps the old behavior until an open or a lock.
+A mount that may not trace that thread keeps the old behavior until an open or a lock. A third model found that so do an idle worker of `io_uring` and a main thread that has exited: `msync` fails. None of its 496 rounds of stores beside 325 punches had a silent loss.
 
 **Dropped attempt.** If the faulting thread is in a `write` to the same inode, take it as the holder of the inode's lock, and confirm the hole. `WithoutOpenOrLock` then passed in 2 of 2 runs. But by reading, a read-ahead
 carries the ID of a thread that can since have entered such a `write`, and still wait for the lock. That would bring back the silent loss of page5 to spare a visible failure. One experiment to provoke it was inconclusive.
