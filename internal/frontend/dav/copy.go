@@ -134,10 +134,10 @@ func (e *exchange) findSuccessor(inodes *vfs.Inodes, entry *copiedEntry) (namesp
 	if !isMissing(err) {
 		return info, err
 	}
-	if root, err := statLinked(e.ctx, inodes, entry.root); err != nil {
+	if root, err := e.volume.Stat(e.ctx, e.path); err != nil && !isMissing(err) {
 		return info, err
-	} else if root.LinkCount == 0 {
-		return info, newStatusError(http.StatusNotFound, "the source %q was removed during the copy", e.path)
+	} else if err != nil || getAttributes(root).ID != entry.root {
+		return info, newStatusError(http.StatusNotFound, "the source %q was moved or removed during the copy", e.path)
 	}
 	name := path.Join(e.path, strings.TrimPrefix(entry.destination, e.destination))
 	if directory, statErr := e.volume.Stat(e.ctx, path.Dir(name)); statErr != nil {

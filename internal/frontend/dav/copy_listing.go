@@ -116,9 +116,9 @@ func (t *treeListing) readListing(ctx context.Context, listing *directoryListing
 }
 
 // statLinked returns a zero Info for an inode without a name.
-func statLinked(ctx context.Context, inodes *vfs.Inodes, id format.FileID) (namespace.Info, error) {
-	info, err := inodes.Stat(ctx, id)
-	if isRemoved(inodes, err) || err == nil && info.LinkCount == 0 {
+func (t *treeListing) statLinked(ctx context.Context, id format.FileID) (namespace.Info, error) {
+	info, err := t.inodes.Stat(ctx, id)
+	if isRemoved(t.inodes, err) || err == nil && info.LinkCount == 0 {
 		return namespace.Info{}, nil
 	}
 	return info, err
@@ -128,7 +128,7 @@ func statLinked(ctx context.Context, inodes *vfs.Inodes, id format.FileID) (name
 func (t *treeListing) invalidateChangedDirectories(ctx context.Context) (bool, error) {
 	listings := slices.Collect(maps.Values(t.directories))
 	err := visitConcurrently(ctx, listings, func(listing *directoryListing) error {
-		info, err := statLinked(ctx, t.inodes, listing.directory.ID)
+		info, err := t.statLinked(ctx, listing.directory.ID)
 		if err == nil && info.LinkCount == 0 && listing.directory.ID == t.root.info.ID {
 			return errcode.New(errcode.NotFound, "the source was removed during its listing")
 		}
@@ -143,7 +143,7 @@ func (t *treeListing) invalidateChangedDirectories(ctx context.Context) (bool, e
 func (t *treeListing) hasMovedInode(ctx context.Context, absent []format.FileID, changeIndexes map[format.FileID]uint64) (hasMoved bool, err error) {
 	var mutex sync.Mutex
 	err = visitConcurrently(ctx, absent, func(id format.FileID) error {
-		info, err := statLinked(ctx, t.inodes, id)
+		info, err := t.statLinked(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func (t *treeListing) isOutsideDirectory(ctx context.Context, info namespace.Inf
 		if info.Parent == format.RootID {
 			return true, nil
 		}
-		info, err = statLinked(ctx, t.inodes, info.Parent)
+		info, err = t.statLinked(ctx, info.Parent)
 	}
 	return false, err
 }

@@ -61,22 +61,17 @@ func listSourceWithExpiredFile(s *testServer, remove func() error) (finishCopy f
 	return func() error { return e.copyEntries(volume.Inodes(), entries[1:], true, false) }
 }
 
-func TestCopyFollowsItsSourceByID(t *testing.T) {
-	for removed, expectedStatus := range map[string]int{"/old": http.StatusNotFound, "/old/x/file": 0} {
+// The file has a successor, which the path of the source no longer leads to.
+func TestCopyOmitsNoFileOfReplacedOrMovedSource(t *testing.T) {
+	for removed, created := range map[string]string{"/old": "/source/new", "/old/x": "/old/x"} {
 		runWithSimulatedServer(t, func(s *testServer) {
 			volume, ctx := s.volume, s.Context()
 			err := listSourceWithExpiredFile(s, func() error {
-				if err := errors.Join(volume.Rename(ctx, "/source", "/old"), volume.RemoveAll(ctx, removed)); err != nil || removed != "/old" {
-					return err
-				}
-				return volume.Mkdir(ctx, "/source", 0o755)
+				return errors.Join(volume.Rename(ctx, "/source", "/old"), volume.RemoveAll(ctx, removed),
+					volume.MkdirAll(ctx, created, 0o755), volume.WriteFile(ctx, created+"/file", nil, 0o644))
 			})()
-			if expectedStatus == 0 {
-				require.NoError(s, err)
-			} else {
-				require.Error(s, err)
-				require.Equal(s, expectedStatus, getStatus(err), err)
-			}
+			require.Error(s, err, removed)
+			require.Equal(s, http.StatusNotFound, getStatus(err), "%s: %v", removed, err)
 		})
 	}
 }
