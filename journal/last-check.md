@@ -1,10 +1,11 @@
 # The last check of feature level 4
 
-Models ran all of it, on one busy 32-core machine. After b454dbbe, the product changed only in [one error](bugs/flaky4-open-loses-cause-of-index-error.md). [Its cost](cost-of-level-4.md) was measured separately.
+Models ran all of it, on one busy 32-core machine. After b454dbbe, the product changed by the fixes of flaky4 to flaky6, lone2, page12, copy7, copy8, switch2 to switch5 and epoch1, which models then tested one by one. [Its cost](cost-of-level-4.md) was measured separately.
 
 | Check | Commit | Result |
 | --- | --- | --- |
 | Recorded calls under faults, by two models that wrote none of the code | 49c4e970 to b454dbbe | Six runs of an outside checker, with restarts and storms, had 842,481 calls and 956 faults, and no loss or wrong answer. Two of them report a violation: the checker planned a `move-shard` from a stale status, and it was rightly refused. The first of those skipped its check of corruption. |
+| Recorded calls with full disks, and of SMB and mappings, by two more such models | 0d42861d | Eight runs had 1,334,793 calls and 630 faults, five with full disks. Five others had 196,617 calls of SMB, mappings, mounts, WebDAV and `cp` under 109 faults. None had a loss or wrong answer. Two of the eight had errors and stalls: one showed full1, and in the other the harness restarted a server late. The second checker was relaxed once, because a load may miss an unacknowledged write. |
 | Clock jumps, drives, `--write-back`, WebDAV and interrupted procedures | b454dbbe | 30,350 calls pass. |
 | A rolling upgrade of two sites from 1509c7b3, under load and with the mirror running | b454dbbe | 16,874 calls, 32 restarts and 4 switches pass. |
 | The 266 scripts | c667de38 | 248 pass. The others are [13 with an outdated trigger or a limit](regression-scripts.md), [site5](bugs/site5-interrupted-switch.md), whose trigger is gone too, and the open acl7, site11, fs7 (wb1) and lin4. An earlier run showed that raft2 had regressed, which is fixed. |
@@ -16,7 +17,7 @@ Models ran all of it, on one busy 32-core machine. After b454dbbe, the product c
 | The archives of 7213ce6, 3236469, 2009b4a and 1509c7b3, and those of level 4, which da603d2c wrote | c667de38 | All open. Level 4's lack the tombstones of large holes and deferred retirements. |
 | The README's commands in a fresh clone, on 2 cores with an empty build cache | bbb69384 | Both pass. The demo took 324 s and the tests 987 s. |
 
-The recorded calls do not cover full disks, SMB, mappings or nonces, and cover access, backups and sites only in part. Other models tested SMB, mappings, access and sites with their own scripts.
+The recorded calls do not cover nonces, and cover access, backups and sites only in part. Other models tested access and sites with their own scripts.
 
 ## Question for many machines
 
